@@ -1,0 +1,268 @@
+package dev.lockstep.core;
+
+import java.util.Arrays;
+
+/**
+ * Encodes a column of words of any type, with handles written by content. The reader must know the count. The first
+ * byte selects the encoding:
+ *
+ * <pre>
+ * 0..8        packed:     minimum (signed varint), then each word - minimum in that many bytes
+ * DICTIONARY  entry count, the entries, then one byte per word
+ * EXCEPTIONS  count of special words, the inline words in one of the above, then (index gap, special word) pairs
+ * </pre>
+ *
+ * <p>An instance holds scratch arrays, so one thread owns it. Decoding is safe on untrusted bytes, but does not check
+ * that the words are canonical for a type.
+ */
+public final class ColumnCodec {
+    private static final int DICTIONARY = 9;
+    private static final int EXCEPTIONS = 10;
+
+    private static final int TAG_HANDLE = 0;
+    private static final int TAG_NULL_OR_ERROR = 1;
+    private static final int TAG_INLINE = 2;
+
+    private static final int MAX_DICTIONARY_SIZE = 64;
+    private static final int DICTIONARY_SLOT_BITS = 9;
+    private static final int MIN_DICTIONARY_ROW_COUNT = 16;
+    private static final long MIN_DICTIONARY_RANGE = 1L << 40;
+
+    private final long[] dictionary = new long[256];
+    /** The dictionary index plus 1, or 0 for an empty slot. */
+    private final byte[] dictionarySlots = new byte[1 << DICTIONARY_SLOT_BITS];
+
+    private byte[] codes = new byte[0];
+    private long[] inlineWords = new long[0];
+
+    public void encode(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+        if (count == 0) {
+            return;
+        }
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = offset; index < offset + count; index++) {
+            minimum = Math.min(minimum, words[index]);
+            maximum = Math.max(maximum, words[index]);
+        }
+        boolean isInline = Words.isInline(minimum);
+        boolean isWide = !isInline || Long.compareUnsigned(maximum - minimum, MIN_DICTIONARY_RANGE) >= 0;
+        if (isWide && count >= MIN_DICTIONARY_ROW_COUNT && tryEncodeDictionary(words, offset, count, pool, writer)) {
+            return;
+        }
+        if (isInline) {
+            encodePacked(words, offset, count, minimum, maximum, writer);
+        } else {
+            encodeExceptions(words, offset, count, pool, writer);
+        }
+    }
+
+    public void decode(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {
+        if (count == 0) {
+            return;
+        }
+        int encoding = reader.readByte();
+        switch (encoding) {
+            case DICTIONARY -> decodeDictionary(reader, words, offset, count, pool);
+            case EXCEPTIONS -> decodeExceptions(reader, words, offset, count, pool);
+            default -> decodePacked(reader, encoding, words, offset, count);
+        }
+    }
+
+    /** Writes the row count, each column and the weights. */
+    public void encodeBatch(Batch batch, ValuePool pool, ByteWriter writer) {
+        writer.writeVarint(batch.getRowCount());
+        for (long[] column : batch.getColumns()) {
+            encode(column, 0, batch.getRowCount(), pool, writer);
+        }
+        encode(batch.getWeights(), 0, batch.getRowCount(), pool, writer);
+    }
+
+    /** Appends the rows that {@link #encodeBatch} wrote. The row count is trusted. */
+    public void decodeBatch(ByteReader reader, Batch batch, ValuePool pool) {
+        int offset = batch.getRowCount();
+        int count = reader.readVarintAsInt();
+        batch.ensureCapacity(offset + count);
+        for (long[] column : batch.getColumns()) {
+            decode(reader, column, offset, count, pool);
+        }
+        decode(reader, batch.getWeights(), offset, count, pool);
+        batch.setRowCount(offset + count);
+    }
+
+    /** Writes one word of any kind. */
+    public static void writeWord(long word, ValuePool pool, ByteWriter writer) {
+        if (Words.isInline(word)) {
+            writer.writeByte(TAG_INLINE).writeSignedVarint(word);
+        } else if (Words.isHandle(word)) {
+            writer.writeByte(TAG_HANDLE).writeBytes(pool.getBytes(word));
+        } else {
+            writer.writeByte(TAG_NULL_OR_ERROR).writeVarint(word - Words.NULL);
+        }
+    }
+
+    public static long readWord(ByteReader reader, ValuePool pool) {
+        int tag = reader.readByte();
+        if (tag == TAG_HANDLE) {
+            int length = reader.readVarintAsInt();
+            return pool.intern(reader.getArray(), reader.skip(length), length);
+        }
+        long word = tag == TAG_INLINE ? reader.readSignedVarint() : Words.NULL + reader.readVarint();
+        if (tag == TAG_INLINE ? !Words.isInline(word) : !Words.isNullOrError(word)) {
+            throw reader.createMalformedError("word", word);
+        }
+        return word;
+    }
+
+    private static void encodePacked(
+            long[] words, int offset, int count, long minimum, long maximum, ByteWriter writer) {
+        int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(maximum - minimum)) / Byte.SIZE;
+        writer.writeByte(width).writeSignedVarint(minimum);
+        if (width == 0) {
+            return;
+        }
+        byte[] bytes = writer.reserve(Math.multiplyExact(count + Long.BYTES, width));
+        int position = writer.getSize();
+        for (int index = offset; index < offset + count; index++, position += width) {
+            LittleEndian.setLong(bytes, position, words[index] - minimum);
+        }
+        writer.setSize(position);
+    }
+
+    private static void decodePacked(ByteReader reader, int width, long[] words, int offset, int count) {
+        long minimum = reader.readSignedVarint();
+        if (width > Long.BYTES || !Words.isInline(minimum)) {
+            throw reader.createMalformedError("width", width);
+        }
+        if (width == 0) {
+            Arrays.fill(words, offset, offset + count, minimum);
+            return;
+        }
+        byte[] bytes = reader.getArray();
+        int position = reader.skip((long) count * width);
+        long mask = -1L >>> (Long.SIZE - width * Byte.SIZE);
+        int end = offset + count;
+        int index = offset;
+        // A full 8-byte load is in bounds for all but the last 7 words.
+        for (; index < end - 7; index++, position += width) {
+            words[index] = minimum + (LittleEndian.getLong(bytes, position) & mask);
+        }
+        for (; index < end; index++, position += width) {
+            words[index] = minimum + LittleEndian.getUnsigned(bytes, position, width);
+        }
+        if (width == Long.BYTES || minimum + mask < minimum) {
+            checkInline(reader, words, offset, end);
+        }
+    }
+
+    /** Refuses packed words that wrapped around into the special range. */
+    private static void checkInline(ByteReader reader, long[] words, int offset, int end) {
+        for (int index = offset; index < end; index++) {
+            if (!Words.isInline(words[index])) {
+                throw reader.createMalformedError("word", words[index]);
+            }
+        }
+    }
+
+    private boolean tryEncodeDictionary(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+        if (codes.length < count) {
+            codes = new byte[count + count / 2];
+        }
+        Arrays.fill(dictionarySlots, (byte) 0);
+        int maxSize = Math.min(MAX_DICTIONARY_SIZE, count / 2 + 4);
+        int size = 0;
+        for (int index = 0; index < count; index++) {
+            long word = words[offset + index];
+            int slot = (int) (Hashing.combine(0, word) >>> (Long.SIZE - DICTIONARY_SLOT_BITS));
+            int code;
+            while ((code = dictionarySlots[slot] - 1) >= 0 && dictionary[code] != word) {
+                slot = (slot + 1) & (dictionarySlots.length - 1);
+            }
+            if (code < 0) {
+                if (size == maxSize) {
+                    return false;
+                }
+                code = size++;
+                dictionary[code] = word;
+                dictionarySlots[slot] = (byte) size;
+            }
+            codes[index] = (byte) code;
+        }
+        writer.writeByte(DICTIONARY).writeByte(size);
+        for (int code = 0; code < size; code++) {
+            writeWord(dictionary[code], pool, writer);
+        }
+        writer.writeRaw(codes, 0, count);
+        return true;
+    }
+
+    private void decodeDictionary(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {
+        int size = reader.readByte();
+        for (int code = 0; code < size; code++) {
+            dictionary[code] = readWord(reader, pool);
+        }
+        byte[] bytes = reader.getArray();
+        int position = reader.skip(count);
+        for (int index = 0; index < count; index++) {
+            int code = bytes[position + index] & 0xFF;
+            if (code >= size) {
+                throw reader.createMalformedError("dictionary code", code);
+            }
+            words[offset + index] = dictionary[code];
+        }
+    }
+
+    private void encodeExceptions(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+        if (inlineWords.length < count) {
+            inlineWords = new long[count + count / 2];
+        }
+        int inlineCount = 0;
+        for (int index = offset; index < offset + count; index++) {
+            inlineWords[inlineCount] = words[index];
+            inlineCount += Words.isInline(words[index]) ? 1 : 0;
+        }
+        writer.writeByte(EXCEPTIONS).writeVarint(count - inlineCount);
+        encode(inlineWords, 0, inlineCount, pool, writer);
+        int nextIndex = offset;
+        for (int index = offset; index < offset + count; index++) {
+            if (!Words.isInline(words[index])) {
+                // The low bit marks NULL, so the commonest exception takes one byte.
+                boolean isNull = words[index] == Words.NULL;
+                writer.writeVarint((long) (index - nextIndex) << 1 | (isNull ? 1 : 0));
+                if (!isNull) {
+                    writeWord(words[index], pool, writer);
+                }
+                nextIndex = index + 1;
+            }
+        }
+    }
+
+    private void decodeExceptions(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {
+        int exceptionCount = reader.readCount();
+        if (exceptionCount > count) {
+            throw reader.createMalformedError("exception count", exceptionCount);
+        }
+        // The inline words are decoded into the end of the range and move forward between the exceptions.
+        int sourceIndex = offset + exceptionCount;
+        int end = offset + count;
+        if (sourceIndex < end) {
+            int encoding = reader.readByte();
+            if (encoding == DICTIONARY) {
+                decodeDictionary(reader, words, sourceIndex, end - sourceIndex, pool);
+            } else {
+                decodePacked(reader, encoding, words, sourceIndex, end - sourceIndex);
+            }
+        }
+        int targetIndex = offset;
+        for (int remaining = exceptionCount; remaining > 0; remaining--) {
+            int header = reader.readVarintAsInt();
+            if (header >>> 1 > end - sourceIndex) {
+                throw reader.createMalformedError("exception gap", header >>> 1);
+            }
+            for (int gap = header >>> 1; gap > 0; gap--) {
+                words[targetIndex++] = words[sourceIndex++];
+            }
+            words[targetIndex++] = (header & 1) != 0 ? Words.NULL : readWord(reader, pool);
+        }
+    }
+}

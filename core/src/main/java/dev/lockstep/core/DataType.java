@@ -1,0 +1,72 @@
+package dev.lockstep.core;
+
+/**
+ * A SQL type with its modifiers. Nullability belongs to {@link Column}.
+ *
+ * @param precision maximum digits of a numeric or characters of a varchar, or {@link #UNSPECIFIED}
+ * @param scale static scale of a numeric, or {@link #UNSPECIFIED} if each value carries its own
+ */
+public record DataType(TypeKind kind, int precision, int scale) {
+    public static final int UNSPECIFIED = -1;
+
+    public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
+    public static final DataType SMALLINT = of(TypeKind.SMALLINT);
+    public static final DataType INTEGER = of(TypeKind.INTEGER);
+    public static final DataType BIGINT = of(TypeKind.BIGINT);
+    public static final DataType NUMERIC = of(TypeKind.NUMERIC);
+    public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+    public static final DataType TEXT = of(TypeKind.TEXT);
+    public static final DataType DATE = of(TypeKind.DATE);
+    public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+    public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+    public static final DataType INTERVAL = of(TypeKind.INTERVAL);
+    public static final DataType UUID = of(TypeKind.UUID);
+    public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+
+    public static DataType of(TypeKind kind) {
+        return new DataType(kind, UNSPECIFIED, UNSPECIFIED);
+    }
+
+    public static DataType numeric(int precision, int scale) {
+        return new DataType(TypeKind.NUMERIC, precision, scale);
+    }
+
+    /** Returns a numeric with a static scale and no bound on its digits, such as the type of a sum. */
+    public static DataType numericWithScale(int scale) {
+        return numeric(UNSPECIFIED, scale);
+    }
+
+    public static DataType varchar(int length) {
+        return new DataType(TypeKind.VARCHAR, length, UNSPECIFIED);
+    }
+
+    public boolean isInteger() {
+        return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
+    }
+
+    public boolean isText() {
+        return kind == TypeKind.TEXT || kind == TypeKind.VARCHAR || kind == TypeKind.UNKNOWN;
+    }
+
+    /** Returns whether a word of this type is an unscaled integer; see {@link IntegerWords}. */
+    public boolean isFixedPoint() {
+        return isInteger() || (kind == TypeKind.NUMERIC && scale != UNSPECIFIED);
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeEnum(kind).writeSignedVarint(precision).writeSignedVarint(scale);
+    }
+
+    public static DataType readFrom(ByteReader reader) {
+        return new DataType(
+                reader.readEnum(TypeKind.class), (int) reader.readSignedVarint(), (int) reader.readSignedVarint());
+    }
+
+    @Override
+    public String toString() {
+        if (precision == UNSPECIFIED) {
+            return kind.getSqlName();
+        }
+        return kind.getSqlName() + "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
+    }
+}

@@ -1,0 +1,121 @@
+package dev.lockstep.core;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Stable error codes. The numeric id is stored in error values and sent on the wire, so ids are never reused. */
+public enum ErrorCode {
+    // Runtime errors, which are also values in a dataflow.
+    DIVISION_BY_ZERO(1, "22012", Category.INPUT),
+    NUMERIC_OUT_OF_RANGE(2, "22003", Category.INPUT),
+    INVALID_TEXT_REPRESENTATION(3, "22P02", Category.INPUT),
+    DATETIME_OUT_OF_RANGE(4, "22008", Category.INPUT),
+    INVALID_DATETIME_FORMAT(5, "22007", Category.INPUT),
+    STRING_TOO_LONG(6, "22001", Category.INPUT),
+    INVALID_PARAMETER_VALUE(7, "22023", Category.INPUT),
+    CARDINALITY_VIOLATION(8, "21000", Category.INPUT),
+    NOT_NULL_VIOLATION(9, "23502", Category.INPUT),
+
+    // Statements and requests.
+    SYNTAX_ERROR(100, "42601", Category.INPUT),
+    FEATURE_NOT_SUPPORTED(101, "0A000", Category.INPUT),
+    UNDEFINED_TABLE(102, "42P01", Category.INPUT),
+    UNDEFINED_COLUMN(103, "42703", Category.INPUT),
+    UNDEFINED_FUNCTION(104, "42883", Category.INPUT),
+    UNDEFINED_OBJECT(105, "42704", Category.INPUT),
+    DUPLICATE_TABLE(106, "42P07", Category.INPUT),
+    DUPLICATE_COLUMN(107, "42701", Category.INPUT),
+    DUPLICATE_OBJECT(108, "42710", Category.INPUT),
+    AMBIGUOUS_COLUMN(109, "42702", Category.INPUT),
+    DATATYPE_MISMATCH(110, "42804", Category.INPUT),
+    GROUPING_ERROR(111, "42803", Category.INPUT),
+    DEPENDENT_OBJECTS_EXIST(112, "2BP01", Category.INPUT),
+    WRONG_OBJECT_TYPE(113, "42809", Category.INPUT),
+    INVALID_REQUEST(114, "22000", Category.INPUT),
+    PROTOCOL_VIOLATION(115, "08P01", Category.INPUT),
+    LIMIT_EXCEEDED(116, "54000", Category.INPUT),
+    QUERY_CANCELED(117, "57014", Category.INPUT),
+    TRANSACTION_ABORTED(118, "25P02", Category.INPUT),
+    INVALID_CURSOR(119, "34000", Category.INPUT),
+    READ_ONLY_TRANSACTION(120, "25006", Category.INPUT),
+
+    // Access.
+    AUTHENTICATION_FAILED(200, "28P01", Category.ACCESS),
+    PERMISSION_DENIED(201, "42501", Category.ACCESS),
+
+    // Producers, reads and feeds.
+    SEQUENCE_GAP(300, "55000", Category.INPUT),
+    SEQUENCE_CONFLICT(301, "55000", Category.INPUT),
+    ALREADY_APPLIED(302, "55000", Category.INPUT),
+    CURSOR_EXPIRED(303, "72000", Category.INPUT),
+    VIEW_DROPPED(304, "42P01", Category.INPUT),
+    TIMESTAMP_COMPACTED(305, "72000", Category.INPUT),
+
+    // Conditions that a retry can fix.
+    UNAVAILABLE(400, "57P03", Category.RETRYABLE),
+    OVERLOADED(401, "53000", Category.RETRYABLE),
+    DISK_FULL(402, "53100", Category.RETRYABLE),
+    OUTCOME_UNKNOWN(403, "40003", Category.RETRYABLE),
+    STALENESS_EXCEEDED(404, "57P03", Category.RETRYABLE),
+    CATALOG_CONFLICT(405, "40001", Category.RETRYABLE),
+    TIMEOUT(406, "57P03", Category.RETRYABLE),
+
+    // Faults.
+    DATA_CORRUPTED(500, "XX001", Category.INTERNAL),
+    INTERNAL_ERROR(501, "XX000", Category.INTERNAL);
+
+    /** Who can fix an error. */
+    public enum Category {
+        INPUT,
+        ACCESS,
+        RETRYABLE,
+        INTERNAL
+    }
+
+    private static final Map<Integer, ErrorCode> CODES_BY_ID = new HashMap<>();
+
+    static {
+        for (ErrorCode code : values()) {
+            if (CODES_BY_ID.put(code.id, code) != null) {
+                throw new AssertionError("duplicate error code id=" + code.id);
+            }
+        }
+    }
+
+    private final int id;
+    private final String sqlState;
+    private final Category category;
+
+    ErrorCode(int id, String sqlState, Category category) {
+        this.id = id;
+        this.sqlState = sqlState;
+        this.category = category;
+    }
+
+    /** Returns the code with this id, or INTERNAL_ERROR for an id from a newer release. */
+    public static ErrorCode fromId(int id) {
+        return CODES_BY_ID.getOrDefault(id, INTERNAL_ERROR);
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    /** Returns the name that HTTP clients see, such as {@code cursor_expired}. */
+    public String getWireName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public String getSqlState() {
+        return sqlState;
+    }
+
+    public Category getCategory() {
+        return category;
+    }
+
+    public boolean isRetryable() {
+        return category == Category.RETRYABLE;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.lockstep.core;
+
+/**
+ * Every SQL value is one 64-bit word. The lowest 2^40 words are special, whatever the type:
+ *
+ * <pre>
+ * MIN                         NULL
+ * MIN + 1    .. MIN + 2^16-1  an error value: MIN + ErrorCode id
+ * MIN + 2^32 .. MIN + 2^33-1  a handle to bytes in a {@link ValuePool}
+ * MIN + 2^40 .. MAX           an inline value, which the type interprets
+ * </pre>
+ *
+ * <p>Encodings are canonical: within one pool, equal words are identical values. Booleans are 0 and 1, dates count
+ * days and timestamps microseconds since 1970. See {@link IntegerWords}, {@link TextWords} and {@link DecimalWords}.
+ */
+public final class Words {
+    public static final long NULL = Long.MIN_VALUE;
+    public static final long FALSE = 0;
+    public static final long TRUE = 1;
+    public static final long MIN_INLINE = Long.MIN_VALUE + (1L << 40);
+
+    static final long FIRST_HANDLE = Long.MIN_VALUE + (1L << 32);
+    static final int ERROR_ID_LIMIT = 1 << 16;
+
+    private Words() {}
+
+    public static boolean isInline(long word) {
+        return word >= MIN_INLINE;
+    }
+
+    public static boolean isHandle(long word) {
+        return (word >> 32) == (FIRST_HANDLE >> 32);
+    }
+
+    public static boolean isError(long word) {
+        return word != NULL && word < NULL + ERROR_ID_LIMIT;
+    }
+
+    public static boolean isNullOrError(long word) {
+        return word < NULL + ERROR_ID_LIMIT;
+    }
+
+    public static long fromError(ErrorCode code) {
+        return NULL + code.getId();
+    }
+
+    public static ErrorCode toError(long word) {
+        return ErrorCode.fromId((int) word);
+    }
+
+    public static long fromBoolean(boolean value) {
+        return value ? TRUE : FALSE;
+    }
+
+    /** Encodes a double so that inline words sort as PostgreSQL sorts doubles, except that -0.0 precedes 0.0. */
+    public static long fromDouble(double value) {
+        long bits = Double.doubleToLongBits(value);
+        return bits ^ ((bits >> 63) >>> 1);
+    }
+
+    public static double toDouble(long word) {
+        return Double.longBitsToDouble(word ^ ((word >> 63) >>> 1));
+    }
+}

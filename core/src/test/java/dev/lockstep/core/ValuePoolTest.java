@@ -1,0 +1,42 @@
+package dev.lockstep.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class ValuePoolTest {
+    @Test
+    void keepsExactlyTheRetainedValuesAcrossSweeps() {
+        ValuePool pool = new ValuePool();
+        Map<String, Long> retained = new HashMap<>();
+        Random random = new Random(1);
+        for (int round = 0; round < 100; round++) {
+            for (int operation = 0; operation < 500; operation++) {
+                String text = "long text " + random.nextInt(3000);
+                long word = TextWords.fromString(text, pool);
+                if (retained.remove(text) != null) {
+                    pool.release(word);
+                } else if (random.nextBoolean()) {
+                    pool.retain(word);
+                    retained.put(text, word);
+                }
+            }
+            pool.sweep();
+            assertThat(pool.getValueCount()).isEqualTo(retained.size());
+            retained.forEach(
+                    (text, word) -> assertThat(TextWords.fromString(text, pool)).isEqualTo(word));
+        }
+    }
+
+    @Test
+    void hashesByContentInEveryPool() {
+        ValuePool first = new ValuePool();
+        ValuePool second = new ValuePool();
+        TextWords.fromString("shifts the handles", second);
+        assertThat(first.hash(TextWords.fromString("counterparty", first)))
+                .isEqualTo(second.hash(TextWords.fromString("counterparty", second)));
+    }
+}
