@@ -1,0 +1,15 @@
+package dev.lockstep.transport.rpc;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the values of one Java type. The size is computed first, so that a message is allocated exactly once. */
+interface FieldCodec {
+    long getSizeBytes(Object value);
+
+    void write(ByteBuffer buffer, Object value);
+
+    /** Reads one value, which is null only for a component marked as nullable. */
+    @Nullable
+    Object read(ByteBuffer buffer);
+}

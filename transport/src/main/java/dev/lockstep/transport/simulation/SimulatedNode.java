@@ -1,0 +1,103 @@
+package dev.lockstep.transport.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.transport.Address;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine: an address, a disk and a wall clock, which outlive the processes that run on it. */
+public final class SimulatedNode {
+    /** 2027-01-01T00:00:00Z. */
+    private static final long INITIAL_WALL_MILLIS = 1_798_761_600_000L;
+
+    private final Simulation simulation;
+    private final Address address;
+    private final Consumer<SimulatedEnvironment> starter;
+    private final SplittableRandom random;
+    private final SimulatedDisk disk;
+    private @Nullable SimulatedEnvironment process;
+    private long wallOffsetMillis = INITIAL_WALL_MILLIS;
+    private Duration computeDelay = Duration.ofNanos(100_000);
+
+    SimulatedNode(
+            Simulation simulation, Address address, Consumer<SimulatedEnvironment> starter, SplittableRandom random) {
+        this.simulation = simulation;
+        this.address = address;
+        this.starter = starter;
+        this.random = random;
+        this.disk = new SimulatedDisk(random.split());
+    }
+
+    public Address getAddress() {
+        return address;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Starts a new process on the existing disk. */
+    public void start() {
+        checkState(process == null, "node=%s is already running", address);
+        SimulatedEnvironment started = new SimulatedEnvironment(simulation, this, random.split());
+        process = started;
+        starter.accept(started);
+    }
+
+    /** Kills the process, if any. Completed writes survive, as they do in the page cache. */
+    public void kill() {
+        if (process != null) {
+            process.terminate();
+            process = null;
+        }
+    }
+
+    /** Kills the process and loses or tears unsynced writes. */
+    public void losePower() {
+        kill();
+        disk.loseUnsyncedWrites();
+    }
+
+    /** Freezes the process, if any; its timers and messages wait. */
+    public void pause() {
+        if (process != null) {
+            process.pause();
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.resume();
+        }
+    }
+
+    /** Moves the wall clock by {@code offset}, which may be negative. */
+    public void jumpClock(Duration offset) {
+        wallOffsetMillis += offset.toMillis();
+    }
+
+    /** Sets the mean duration of a task on a compute executor; a large value models a CPU-starved node. */
+    public void setComputeDelay(Duration delay) {
+        computeDelay = delay;
+    }
+
+    Duration getComputeDelay() {
+        return computeDelay;
+    }
+
+    long getWallMillis() {
+        return wallOffsetMillis + simulation.getNanos() / 1_000_000;
+    }
+
+    @Nullable
+    SimulatedEnvironment getProcess() {
+        return process;
+    }
+}
