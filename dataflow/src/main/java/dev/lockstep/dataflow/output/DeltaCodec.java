@@ -1,0 +1,161 @@
+package dev.lockstep.dataflow.output;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import java.util.Arrays;
+
+/**
+ * The byte format of a view's delta: one or more blocks, so the concatenation of two deltas of a view is a delta.
+ *
+ * <pre>
+ * block   column count, update count, one update column per column, the other rows as a {@link ColumnCodec} batch
+ * update  the old words, then UNCHANGED, or DIFFERENCES and new - old, or REPLACEMENTS and the new words
+ * </pre>
+ *
+ * <p>An update is a row of weight -1 followed by a row of weight 1. An instance holds scratch arrays, so one
+ * thread owns it.
+ */
+public final class DeltaCodec {
+    private static final int UNCHANGED = 0;
+    private static final int DIFFERENCES = 1;
+    private static final int REPLACEMENTS = 2;
+
+    private final ColumnCodec columnCodec = new ColumnCodec();
+    private int[] updateRows = new int[0];
+    private int[] otherRows = new int[0];
+    private long[] oldWords = new long[0];
+    private long[] newWords = new long[0];
+
+    /** Returns the rows of a delta, with the two rows of each update adjacent. */
+    public static Batch decode(byte[] bytes, ValuePool pool) {
+        Batch rows = new Batch(new ByteReader(bytes).readVarintAsInt());
+        new DeltaCodec().decode(new ByteReader(bytes), rows, pool);
+        return rows;
+    }
+
+    /** Appends the rows of all remaining blocks to {@code rows}. */
+    public void decode(ByteReader reader, Batch rows, ValuePool pool) {
+        while (reader.hasRemaining()) {
+            int columnCount = reader.readVarintAsInt();
+            if (columnCount != rows.getColumnCount()) {
+                throw reader.createMalformedError("column count", columnCount);
+            }
+            decodeUpdates(reader, rows, pool);
+            columnCodec.decodeBatch(reader, rows, pool);
+        }
+    }
+
+    /** Appends {@code rows} as one block. */
+    public void encode(Batch rows, ValuePool pool, ByteWriter writer) {
+        int rowCount = rows.getRowCount();
+        reserveScratch(rowCount);
+        long[] weights = rows.getWeights();
+        int updateCount = 0;
+        int otherCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (weights[row] == -1 && row + 1 < rowCount && weights[row + 1] == 1) {
+                updateRows[updateCount++] = row++;
+            } else {
+                otherRows[otherCount++] = row;
+            }
+        }
+        writer.writeVarint(rows.getColumnCount()).writeVarint(updateCount);
+        if (updateCount > 0) {
+            for (long[] column : rows.getColumns()) {
+                encodeUpdateColumn(column, updateCount, pool, writer);
+            }
+        }
+        writer.writeVarint(otherCount);
+        if (otherCount > 0) {
+            for (long[] column : rows.getColumns()) {
+                encodeOtherColumn(column, otherCount, pool, writer);
+            }
+            encodeOtherColumn(weights, otherCount, pool, writer);
+        }
+    }
+
+    private void encodeOtherColumn(long[] column, int count, ValuePool pool, ByteWriter writer) {
+        for (int index = 0; index < count; index++) {
+            oldWords[index] = column[otherRows[index]];
+        }
+        columnCodec.encode(oldWords, 0, count, pool, writer);
+    }
+
+    private void encodeUpdateColumn(long[] column, int count, ValuePool pool, ByteWriter writer) {
+        long changedBits = 0;
+        for (int index = 0; index < count; index++) {
+            int row = updateRows[index];
+            long difference = column[row + 1] - column[row];
+            oldWords[index] = column[row];
+            newWords[index] = difference;
+            changedBits |= difference;
+        }
+        columnCodec.encode(oldWords, 0, count, pool, writer);
+        if (changedBits == 0) {
+            writer.writeByte(UNCHANGED);
+            return;
+        }
+        if (areDifferencesInline(count)) {
+            writer.writeByte(DIFFERENCES);
+        } else {
+            writer.writeByte(REPLACEMENTS);
+            for (int index = 0; index < count; index++) {
+                newWords[index] += oldWords[index];
+            }
+        }
+        columnCodec.encode(newWords, 0, count, pool, writer);
+    }
+
+    /** A difference from or to a handle would depend on the pool. */
+    private boolean areDifferencesInline(int count) {
+        long minimum = 0;
+        for (int index = 0; index < count; index++) {
+            long difference = newWords[index];
+            minimum = Math.min(minimum, Math.min(difference, Math.min(oldWords[index], oldWords[index] + difference)));
+        }
+        return Words.isInline(minimum);
+    }
+
+    private void decodeUpdates(ByteReader reader, Batch rows, ValuePool pool) {
+        int count = reader.readVarintAsInt();
+        if (count == 0) {
+            return;
+        }
+        int offset = rows.getRowCount();
+        reserveScratch(count);
+        rows.ensureCapacity(offset + 2 * count);
+        for (long[] column : rows.getColumns()) {
+            columnCodec.decode(reader, oldWords, 0, count, pool);
+            int mode = reader.readByte();
+            if (mode == UNCHANGED) {
+                Arrays.fill(newWords, 0, count, 0);
+            } else {
+                columnCodec.decode(reader, newWords, 0, count, pool);
+            }
+            for (int index = 0; index < count; index++) {
+                column[offset + 2 * index] = oldWords[index];
+                column[offset + 2 * index + 1] = newWords[index] + (mode == REPLACEMENTS ? 0 : oldWords[index]);
+            }
+        }
+        long[] weights = rows.getWeights();
+        for (int index = 0; index < count; index++) {
+            weights[offset + 2 * index] = -1;
+            weights[offset + 2 * index + 1] = 1;
+        }
+        rows.setRowCount(offset + 2 * count);
+    }
+
+    private void reserveScratch(int rowCount) {
+        if (oldWords.length < rowCount) {
+            int capacity = Math.max(rowCount, 2 * oldWords.length);
+            updateRows = new int[capacity];
+            otherRows = new int[capacity];
+            oldWords = new long[capacity];
+            newWords = new long[capacity];
+        }
+    }
+}

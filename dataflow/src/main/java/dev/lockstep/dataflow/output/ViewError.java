@@ -1,0 +1,47 @@
+package dev.lockstep.dataflow.output;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A count of the rows that cause one kind of error in one view. A shard reports its own count, which may be negative
+ * after a change of the shard count. A view is in error if {@link #combine} over all shards leaves an entry for it.
+ */
+public record ViewError(int viewId, ErrorCode code, long rowCount) {
+    private static final Comparator<ViewError> ORDER =
+            Comparator.comparingInt(ViewError::viewId).thenComparing(ViewError::code);
+
+    /** Sums the counts of each view and code, drops zeros and sorts the rest. Associative, so relays may apply it. */
+    public static List<ViewError> combine(Collection<ViewError> errors) {
+        Map<ViewError, ViewError> sums = new TreeMap<>(ORDER);
+        for (ViewError error : errors) {
+            sums.merge(error, error, (sum, next) -> new ViewError(sum.viewId, sum.code, sum.rowCount + next.rowCount));
+        }
+        return sums.values().stream().filter(error -> error.rowCount != 0).toList();
+    }
+
+    /** Returns the text that clients see. */
+    public String getMessage() {
+        return switch (code) {
+            case LIMIT_EXCEEDED -> "the view exceeded a limit on its state or output size; drop it to free its state";
+            case CARDINALITY_VIOLATION -> "more than one row returned by a subquery used as an expression";
+            default -> code.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        };
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(viewId).writeVarint(code.getId()).writeSignedVarint(rowCount);
+    }
+
+    public static ViewError readFrom(ByteReader reader) {
+        return new ViewError(
+                reader.readVarintAsInt(), ErrorCode.fromId(reader.readVarintAsInt()), reader.readSignedVarint());
+    }
+}
