@@ -1,0 +1,176 @@
+package dev.lockstep.state;
+
+import dev.lockstep.state.memory.Memory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+
+/**
+ * A mostly append-only sequence of {@link Chunk}s outside the heap. Replicas number the chunks alike. A chunk is
+ * replaced as a whole, and its earlier versions stay readable for as long as their timestamps do. A version is stored as
+ *
+ * <pre>
+ * | first timestamp | address of the previous version, or 0 | sort key | row count | byte count | bytes |
+ * </pre>
+ */
+public final class ChunkLog {
+    private static final int TIMESTAMP_WORD = 0;
+    private static final int PREVIOUS_WORD = 1;
+    private static final int SORT_KEY_WORD = 2;
+    private static final int COUNTS_WORD = 3;
+    private static final long HEADER_BYTES = 4 * Long.BYTES;
+
+    private final StateStore store;
+    private final String name;
+    private final ChunkHeap heap;
+
+    /** The newest version of each chunk from {@link #firstSequence} on, or 0 if it has always been empty. */
+    private final LongArrayList addresses = new LongArrayList();
+
+    private final Queue<Replacement> replacements = new ArrayDeque<>();
+    private NavigableSet<Long> replacedSinceMark = new TreeSet<>();
+    private long firstSequence;
+    private int emptyPrefixLength;
+    private long rowCount;
+
+    private record Replacement(long timestamp, long sequence, long newAddress) {}
+
+    ChunkLog(StateStore store, String name) {
+        this.store = store;
+        this.name = name;
+        this.heap = new ChunkHeap(store.getAllocator());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns a sequence number below which all chunks are empty at every readable timestamp. */
+    public long getFirstSequence() {
+        return firstSequence + emptyPrefixLength;
+    }
+
+    /** Returns the sequence number of the next appended chunk. */
+    public long getSequenceLimit() {
+        return firstSequence + addresses.size();
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    public long getSizeBytes() {
+        return heap.getSizeBytes();
+    }
+
+    /** Appends a chunk and returns its sequence number. */
+    public long append(Chunk chunk) {
+        addresses.add(storeVersion(chunk, 0));
+        return getSequenceLimit() - 1;
+    }
+
+    /** Appends empty chunks up to {@code sequence}, so that a restored log keeps its numbering. */
+    public void skipTo(long sequence) {
+        if (addresses.isEmpty()) {
+            firstSequence = sequence;
+        } else {
+            addresses.size(Math.toIntExact(sequence - firstSequence));
+        }
+    }
+
+    /** Replaces a chunk that is not empty; {@link Chunk#EMPTY} removes it. */
+    public void replace(long sequence, Chunk chunk) {
+        long oldAddress = getAddress(sequence);
+        rowCount -= getRowCount(oldAddress);
+        long newAddress = storeVersion(chunk, oldAddress);
+        addresses.set((int) (sequence - firstSequence), newAddress);
+        replacements.add(new Replacement(store.getTimestamp(), sequence, newAddress));
+        if (store.hasCheckpointMark()) {
+            replacedSinceMark.add(sequence);
+        }
+    }
+
+    /** Returns a copy of the chunk as of a readable or pinned timestamp. */
+    public Chunk read(long sequence, long timestamp) {
+        long address = getAddress(sequence);
+        while (address != 0 && Memory.getWord(address, TIMESTAMP_WORD) > timestamp) {
+            address = Memory.getWord(address, PREVIOUS_WORD);
+        }
+        if (address == 0) {
+            return Chunk.EMPTY;
+        }
+        heap.startRead(address, HEADER_BYTES + getByteCount(address));
+        byte[] bytes = Memory.getBytes(address + HEADER_BYTES, getByteCount(address));
+        return new Chunk(getRowCount(address), Memory.getWord(address, SORT_KEY_WORD), bytes);
+    }
+
+    /** Returns the sort key of the chunk's newest version. */
+    public long getSortKey(long sequence) {
+        long address = getAddress(sequence);
+        return address == 0 ? Chunk.EMPTY.sortKey() : Memory.getWord(address, SORT_KEY_WORD);
+    }
+
+    /** Returns the sequence numbers that were replaced since the last call. */
+    NavigableSet<Long> mark() {
+        NavigableSet<Long> replaced = replacedSinceMark;
+        replacedSinceMark = new TreeSet<>();
+        return replaced;
+    }
+
+    /** Frees the versions that no read at {@code horizon} or later needs. */
+    void compact(long horizon) {
+        while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
+            Replacement replacement = replacements.remove();
+            long address = replacement.newAddress();
+            freeVersion(Memory.getWord(address, PREVIOUS_WORD));
+            Memory.putWord(address, PREVIOUS_WORD, 0);
+            if (getRowCount(address) == 0) {
+                freeVersion(address);
+                addresses.set((int) (replacement.sequence() - firstSequence), 0);
+            }
+        }
+        while (emptyPrefixLength < addresses.size() && addresses.getLong(emptyPrefixLength) == 0) {
+            emptyPrefixLength++;
+        }
+        if (emptyPrefixLength > addresses.size() / 2) {
+            addresses.removeElements(0, emptyPrefixLength);
+            firstSequence += emptyPrefixLength;
+            emptyPrefixLength = 0;
+        }
+    }
+
+    void free() {
+        addresses.clear();
+        heap.freeAll();
+    }
+
+    private long getAddress(long sequence) {
+        return sequence < firstSequence ? 0 : addresses.getLong((int) (sequence - firstSequence));
+    }
+
+    private long storeVersion(Chunk chunk, long previousAddress) {
+        byte[] bytes = chunk.bytes();
+        long address = heap.allocate(HEADER_BYTES + bytes.length);
+        Memory.putWord(address, TIMESTAMP_WORD, store.getTimestamp());
+        Memory.putWord(address, PREVIOUS_WORD, previousAddress);
+        Memory.putWord(address, SORT_KEY_WORD, chunk.sortKey());
+        Memory.putWord(address, COUNTS_WORD, (long) chunk.rowCount() << Integer.SIZE | bytes.length);
+        Memory.putBytes(address + HEADER_BYTES, bytes);
+        rowCount += chunk.rowCount();
+        return address;
+    }
+
+    private void freeVersion(long address) {
+        heap.free(address, HEADER_BYTES + getByteCount(address));
+    }
+
+    private static int getRowCount(long address) {
+        return (int) (Memory.getWord(address, COUNTS_WORD) >>> Integer.SIZE);
+    }
+
+    private static int getByteCount(long address) {
+        return (int) Memory.getWord(address, COUNTS_WORD);
+    }
+}

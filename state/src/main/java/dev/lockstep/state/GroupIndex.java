@@ -1,0 +1,92 @@
+package dev.lockstep.state;
+
+import dev.lockstep.state.memory.Memory;
+
+/**
+ * Links the rows that share a key prefix into a doubly linked list, and indexes each list's head by the prefix.
+ *
+ * <p>A row's link word is {@code previous << 32 | next}. A head has no previous row, and holds the negated size of its
+ * group there instead. The last row's next is -1.
+ */
+final class GroupIndex {
+    private final KeyIndex heads;
+    private final RowStorage storage;
+    private final ProbeBuffers buffers;
+    private final int linkColumn;
+
+    GroupIndex(StateStore store, RowStorage storage, int groupWidth, int linkColumn, long seed) {
+        this.heads = new KeyIndex(store, storage, groupWidth, seed);
+        this.storage = storage;
+        this.buffers = store.getProbeBuffers();
+        this.linkColumn = linkColumn;
+    }
+
+    KeyIndex getHeads() {
+        return heads;
+    }
+
+    int getNext(int row) {
+        return (int) Memory.getWord(storage.getAddress(row), linkColumn);
+    }
+
+    int getSize(int head) {
+        return -getPrevious(head);
+    }
+
+    /** Links new rows, after loading the slots and heads of their groups together. */
+    void linkAll(int[] rows, int count) {
+        int[] hashes = buffers.hashes;
+        for (int index = 0; index < count; index++) {
+            hashes[index] = heads.hashRow(rows[index]);
+        }
+        buffers.prefetchChecksum += heads.getSlots().prefetchSlots(hashes, count);
+        for (int index = 0; index < count; index++) {
+            buffers.groupHeads[index] = heads.getSlots().findFirst(hashes[index]);
+        }
+        buffers.prefetchChecksum += storage.prefetchRows(buffers.groupHeads, 0, count);
+        for (int index = 0; index < count; index++) {
+            link(rows[index], hashes[index]);
+        }
+    }
+
+    /** Makes a new row the head of its group. */
+    void link(int row, int hash) {
+        int head = heads.find(hash, heads.loadKey(row));
+        if (head < 0) {
+            setLinks(row, -1, -1);
+            heads.getSlots().insert(hash, row);
+        } else {
+            setLinks(row, -(getSize(head) + 1), head);
+            setLinks(head, row, getNext(head));
+            heads.getSlots().replace(hash, head, row);
+        }
+    }
+
+    void unlink(int row) {
+        int hash = heads.hashRow(row);
+        int previous = getPrevious(row);
+        int next = getNext(row);
+        if (previous >= 0) {
+            setLinks(previous, getPrevious(previous), next);
+            if (next >= 0) {
+                setLinks(next, previous, getNext(next));
+            }
+            int head = heads.find(hash, heads.loadKey(row));
+            setLinks(head, -(getSize(head) - 1), getNext(head));
+        } else if (next >= 0) {
+            setLinks(next, -(getSize(row) - 1), getNext(next));
+            heads.getSlots().replace(hash, row, next);
+        } else {
+            heads.getSlots().remove(hash, row);
+        }
+    }
+
+    private int getPrevious(int row) {
+        return (int) (Memory.getWord(storage.getAddress(row), linkColumn) >> Integer.SIZE);
+    }
+
+    private void setLinks(int row, int previous, int next) {
+        long links = (long) previous << Integer.SIZE | Integer.toUnsignedLong(next);
+        Memory.putWord(storage.getAddress(row), linkColumn, links);
+    }
+}

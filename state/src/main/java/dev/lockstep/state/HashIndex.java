@@ -1,0 +1,255 @@
+package dev.lockstep.state;
+
+import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.Memory;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * An off-heap multimap from 32-bit hashes to row ids: extendible hashing over linearly probed partitions.
+ *
+ * <p>A slot is {@code hash << 32 | (row + 1)}, or 0 if empty. The top bits of a hash select a partition and the next
+ * bits its home slot, so slots are nearly in hash order. The only partition doubles until it fills a huge page. From
+ * then on a full partition splits in two, which bounds a pause by the time to rehash 2 MB.
+ */
+final class HashIndex {
+    private static final int MIN_SLOT_BITS = 3;
+    private static final int MAX_SLOT_BITS = 18;
+    private static final int MAX_DEPTH = 16;
+    private static final int DEPTH_BITS = 5;
+
+    private final Allocator allocator;
+
+    /** By top hash bits: the partition's address, followed by its depth in the low bits. */
+    private long[] directory = new long[1];
+
+    private Partition[] partitions = new Partition[1];
+    private int directoryBits;
+    private int slotBits = MIN_SLOT_BITS;
+    private int partitionCount = 1;
+
+    /** The slots of the hashes that share their top {@code depth} bits. */
+    private static final class Partition {
+        final long address;
+        final int depth;
+        int remainingCapacity;
+
+        Partition(long address, int depth, int capacity) {
+            this.address = address;
+            this.depth = depth;
+            this.remainingCapacity = capacity;
+        }
+    }
+
+    HashIndex(Allocator allocator) {
+        this.allocator = allocator;
+        createPartition(0, 0);
+    }
+
+    long getSizeBytes() {
+        return ((long) partitionCount * Long.BYTES) << slotBits;
+    }
+
+    /** Returns the first row stored under {@code hash}, or -1. */
+    int findFirst(int hash) {
+        long entry = directory[getDirectoryIndex(hash)];
+        long address = getAddress(entry);
+        for (int slot = getHomeSlot(hash, getDepth(entry)); ; slot = getNextSlot(slot)) {
+            long content = Memory.getWord(address, slot);
+            if (getHash(content) == hash || content == 0) {
+                return getRow(content);
+            }
+        }
+    }
+
+    /** Returns the first row stored under {@code hash} that satisfies {@code predicate}, or -1. */
+    int find(int hash, IntPredicate predicate) {
+        Partition partition = partitions[getDirectoryIndex(hash)];
+        for (int slot = getHomeSlot(hash, partition.depth); ; slot = getNextSlot(slot)) {
+            long content = Memory.getWord(partition.address, slot);
+            if (content == 0 || (getHash(content) == hash && predicate.test(getRow(content)))) {
+                return getRow(content);
+            }
+        }
+    }
+
+    /** Loads the home slots of {@code hashes}; see {@link RowStorage#prefetchRows}. */
+    long prefetchSlots(int[] hashes, int count) {
+        long checksum = 0;
+        for (int index = 0; index < count; index++) {
+            int hash = hashes[index];
+            long entry = directory[getDirectoryIndex(hash)];
+            checksum += Memory.getWord(getAddress(entry), getHomeSlot(hash, getDepth(entry)));
+        }
+        return checksum;
+    }
+
+    void insert(int hash, int row) {
+        while (partitions[getDirectoryIndex(hash)].remainingCapacity <= 0) {
+            grow(hash);
+        }
+        store(toContent(hash, row));
+    }
+
+    void replace(int hash, int oldRow, int newRow) {
+        Partition partition = partitions[getDirectoryIndex(hash)];
+        Memory.putWord(partition.address, findSlot(partition, hash, oldRow), toContent(hash, newRow));
+    }
+
+    /** Removes an entry and shifts the rest of its run backward, so that no tombstone is needed. */
+    void remove(int hash, int row) {
+        Partition partition = partitions[getDirectoryIndex(hash)];
+        int mask = (1 << slotBits) - 1;
+        int hole = findSlot(partition, hash, row);
+        long content;
+        for (int slot = getNextSlot(hole);
+                (content = Memory.getWord(partition.address, slot)) != 0;
+                slot = getNextSlot(slot)) {
+            int displacement = (slot - getHomeSlot(getHash(content), partition.depth)) & mask;
+            if (displacement >= ((slot - hole) & mask)) {
+                Memory.putWord(partition.address, hole, content);
+                hole = slot;
+            }
+        }
+        Memory.putWord(partition.address, hole, 0);
+        partition.remainingCapacity++;
+    }
+
+    /** Visits the rows whose unsigned hash is at least {@code from} and below {@code to}. */
+    void scanRange(long from, long to, IntConsumer consumer) {
+        for (long start = from; start < to; ) {
+            Partition partition = partitions[getDirectoryIndex((int) start)];
+            long end = Math.min(to, (start | (0xFFFFFFFFL >>> partition.depth)) + 1);
+            int firstSlot = getHomeSlot((int) start, partition.depth);
+            int homeSlotCount = getHomeSlot((int) (end - 1), partition.depth) - firstSlot + 1;
+            int slot = firstSlot;
+            for (int visitedCount = 0; visitedCount < 1 << slotBits; visitedCount++, slot = getNextSlot(slot)) {
+                long content = Memory.getWord(partition.address, slot);
+                if (content == 0 && visitedCount >= homeSlotCount) {
+                    break;
+                }
+                if (content != 0 && content >>> Integer.SIZE >= start && content >>> Integer.SIZE < end) {
+                    consumer.accept(getRow(content));
+                }
+            }
+            start = end;
+        }
+    }
+
+    void free() {
+        Arrays.stream(partitions).distinct().forEach(partition -> allocator.free(partition.address));
+        partitions = new Partition[0];
+        directory = new long[0];
+    }
+
+    private int findSlot(Partition partition, int hash, int row) {
+        long expected = toContent(hash, row);
+        for (int slot = getHomeSlot(hash, partition.depth); ; slot = getNextSlot(slot)) {
+            long content = Memory.getWord(partition.address, slot);
+            if (content == expected) {
+                return slot;
+            }
+            if (content == 0) {
+                throw new IllegalStateException("row=%d is not in the index".formatted(row));
+            }
+        }
+    }
+
+    private void store(long content) {
+        Partition partition = partitions[getDirectoryIndex(getHash(content))];
+        int slot = getHomeSlot(getHash(content), partition.depth);
+        while (Memory.getWord(partition.address, slot) != 0) {
+            slot = getNextSlot(slot);
+        }
+        Memory.putWord(partition.address, slot, content);
+        partition.remainingCapacity--;
+    }
+
+    private void grow(int hash) {
+        Partition full = partitions[getDirectoryIndex(hash)];
+        int slotCount = 1 << slotBits;
+        if (slotBits < MAX_SLOT_BITS) {
+            slotBits++;
+            createPartition(0, 0);
+        } else {
+            if (full.depth == directoryBits) {
+                doubleDirectory();
+            }
+            int prefix = (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - full.depth));
+            createPartition(2 * prefix, full.depth + 1);
+            createPartition(2 * prefix + 1, full.depth + 1);
+            partitionCount++;
+        }
+        for (int slot = 0; slot < slotCount; slot++) {
+            long content = Memory.getWord(full.address, slot);
+            if (content != 0) {
+                store(content);
+            }
+        }
+        allocator.free(full.address);
+    }
+
+    private void doubleDirectory() {
+        if (directoryBits == MAX_DEPTH) {
+            throw new IllegalStateException("hash index is full at directoryBits=" + directoryBits);
+        }
+        Partition[] oldPartitions = partitions;
+        long[] oldDirectory = directory;
+        directoryBits++;
+        partitions = new Partition[1 << directoryBits];
+        directory = new long[1 << directoryBits];
+        Arrays.setAll(partitions, index -> oldPartitions[index / 2]);
+        Arrays.setAll(directory, index -> oldDirectory[index / 2]);
+    }
+
+    private void createPartition(int prefix, int depth) {
+        long address = allocator.allocate((long) Long.BYTES << slotBits);
+        Partition partition = new Partition(address, depth, getCapacity(prefix));
+        int from = prefix << (directoryBits - depth);
+        int to = (prefix + 1) << (directoryBits - depth);
+        Arrays.fill(partitions, from, to, partition);
+        Arrays.fill(directory, from, to, address << DEPTH_BITS | depth);
+    }
+
+    /**
+     * Small indexes stay sparse, because a collision costs a mispredicted branch. Large partitions fill at the same
+     * rate, so their load limits differ, from 60% to 80%; otherwise all of them would split in one step.
+     */
+    private int getCapacity(int prefix) {
+        double loadLimit = slotBits < MAX_SLOT_BITS ? 0.35 : 0.6 + 0.2 * (prefix * 0.618034 % 1);
+        return (int) (loadLimit * (1 << slotBits));
+    }
+
+    private int getDirectoryIndex(int hash) {
+        return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryBits));
+    }
+
+    private int getHomeSlot(int hash, int depth) {
+        return hash << depth >>> (Integer.SIZE - slotBits);
+    }
+
+    private int getNextSlot(int slot) {
+        return (slot + 1) & ((1 << slotBits) - 1);
+    }
+
+    private static long getAddress(long directoryEntry) {
+        return directoryEntry >>> DEPTH_BITS;
+    }
+
+    private static int getDepth(long directoryEntry) {
+        return (int) (directoryEntry & ((1 << DEPTH_BITS) - 1));
+    }
+
+    private static long toContent(int hash, int row) {
+        return (long) hash << Integer.SIZE | (row + 1L);
+    }
+
+    private static int getHash(long content) {
+        return (int) (content >>> Integer.SIZE);
+    }
+
+    private static int getRow(long content) {
+        return (int) content - 1;
+    }
+}

@@ -1,0 +1,165 @@
+package dev.lockstep.state;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.Memory;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/**
+ * A unique index on the first {@code width} words of the rows of a {@link RowStorage}.
+ *
+ * <p>A lookup misses the cache twice, on the slot and on the row. {@link #findBlock} runs each of these steps over a
+ * whole block of keys in a loop without unpredictable branches, so that the misses of different keys overlap.
+ */
+final class KeyIndex {
+    /** The most keys per {@link #findBlock}; their cache lines fit the first-level cache. */
+    static final int BLOCK_SIZE = 256;
+
+    /** Below this size a table is likely to be cached, and prefetching costs more than it saves. */
+    private static final long MIN_PREFETCH_BYTES = 64 << 10;
+
+    private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
+
+    private final HashIndex slots;
+    private final RowStorage storage;
+    private final ValuePool pool;
+    private final ProbeBuffers buffers;
+    private final int width;
+    private final long seed;
+    private final long[] probeKey;
+    private final IntPredicate matchesProbeKey = this::hasProbeKey;
+
+    /**
+     * @param seed differs between tables, because copying one table into another in hash order would otherwise build
+     *     one long probe run
+     */
+    KeyIndex(StateStore store, RowStorage storage, int width, long seed) {
+        this.slots = new HashIndex(store.getAllocator());
+        this.storage = storage;
+        this.pool = store.getPool();
+        this.buffers = store.getProbeBuffers();
+        this.width = width;
+        this.seed = seed;
+        this.probeKey = new long[width];
+    }
+
+    HashIndex getSlots() {
+        return slots;
+    }
+
+    int hashKey(long[] key) {
+        long state = seed;
+        for (int column = 0; column < width; column++) {
+            state = mix(state, key[column]);
+        }
+        return finish(state);
+    }
+
+    int hashRow(int row) {
+        return hashKey(loadKey(row));
+    }
+
+    /** Returns the row with this key, or -1. */
+    int find(int hash, long[] key) {
+        System.arraycopy(key, 0, probeKey, 0, width);
+        return slots.find(hash, matchesProbeKey);
+    }
+
+    /** Returns the key of {@code row} in a buffer that the next call reuses. */
+    long[] loadKey(int row) {
+        long address = storage.getAddress(row);
+        for (int column = 0; column < width; column++) {
+            probeKey[column] = Memory.getWord(address, column);
+        }
+        return probeKey;
+    }
+
+    /** Returns the key at {@code index} of the columns in a buffer that the next call reuses. */
+    long[] gatherKey(long[][] keyColumns, int index) {
+        for (int column = 0; column < width; column++) {
+            probeKey[column] = keyColumns[column][index];
+        }
+        return probeKey;
+    }
+
+    /** Returns the hashes of the keys from {@code from} to {@code to}, in a shared buffer that starts at index 0. */
+    int[] hashBlock(long[][] keyColumns, int from, int to) {
+        int count = to - from;
+        long[] states = buffers.hashStates;
+        Arrays.fill(states, 0, count, seed);
+        for (int column = 0; column < width; column++) {
+            long[] words = keyColumns[column];
+            for (int index = 0; index < count; index++) {
+                states[index] = mix(states[index], words[from + index]);
+            }
+        }
+        int[] hashes = buffers.hashes;
+        for (int index = 0; index < count; index++) {
+            hashes[index] = finish(states[index]);
+        }
+        return hashes;
+    }
+
+    /** Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. */
+    int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
+        boolean isLarge = storage.getSizeBytes() >= MIN_PREFETCH_BYTES;
+        if (isLarge) {
+            buffers.prefetchChecksum += slots.prefetchSlots(hashes, to - from);
+        }
+        for (int index = from; index < to; index++) {
+            rows[index] = slots.findFirst(hashes[index - from]);
+        }
+        if (isLarge) {
+            buffers.prefetchChecksum += storage.prefetchRows(rows, from, to);
+        }
+        int absentCount = 0;
+        for (int index = from; index < to; index++) {
+            if (rows[index] >= 0 && !hasKey(rows[index], keyColumns, index)) {
+                rows[index] = find(hashes[index - from], gatherKey(keyColumns, index));
+            }
+            absentCount += rows[index] >>> (Integer.SIZE - 1);
+        }
+        return absentCount;
+    }
+
+    /** Sets the first {@code count} of {@code rows} to the rows of the keys, or -1. */
+    void findAll(long[][] keyColumns, int count, int[] rows) {
+        for (int from = 0; from < count; from += BLOCK_SIZE) {
+            int to = Math.min(count, from + BLOCK_SIZE);
+            findBlock(keyColumns, from, to, hashBlock(keyColumns, from, to), rows);
+        }
+    }
+
+    private boolean hasKey(int row, long[][] keyColumns, int index) {
+        long address = storage.getAddress(row);
+        if (width == 1) {
+            return Memory.getLong(address) == keyColumns[0][index];
+        }
+        long difference = 0;
+        for (int column = 0; column < width; column++) {
+            difference |= Memory.getWord(address, column) ^ keyColumns[column][index];
+        }
+        return difference == 0;
+    }
+
+    private boolean hasProbeKey(int row) {
+        long address = storage.getAddress(row);
+        for (int column = 0; column < width; column++) {
+            if (Memory.getWord(address, column) != probeKey[column]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long mix(long state, long word) {
+        long product = (state ^ (Words.isHandle(word) ? pool.hash(word) : word)) * FIRST_MULTIPLIER;
+        return product ^ (product >>> Integer.SIZE);
+    }
+
+    private static int finish(long state) {
+        return (int) ((state * SECOND_MULTIPLIER) >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,169 @@
+package dev.lockstep.state;
+
+import dev.lockstep.core.Batch;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * A versioned table as of an earlier timestamp: its current rows with the later undo entries applied in reverse. It is
+ * used between steps, and stays correct across steps for as long as the timestamp is readable or pinned.
+ */
+public final class RowSnapshot {
+    private static final int MAX_CATCH_UP_ENTRY_COUNT = 1 << 17;
+    private static final int NO_ENTRY = -1;
+    private static final int ROW_BITS = Integer.SIZE - 1;
+
+    private final StateStore store;
+    private final RowTable table;
+    private final UndoLog undoLog;
+    private final long timestamp;
+
+    /** Chains of undo entries by row, newest first. */
+    private final Int2IntMap newestEntryByRow = new Int2IntOpenHashMap();
+
+    private final LongArrayList entryAddresses = new LongArrayList();
+    private final IntArrayList previousEntries = new IntArrayList();
+
+    /** {@code position << ROW_BITS | row} of each removal since the timestamp. */
+    private final LongSortedSet removals = new LongAVLTreeSet();
+
+    private long indexedTimestamp;
+
+    public RowSnapshot(StateStore store, RowTable table, long timestamp) {
+        this.store = store;
+        this.table = table;
+        this.undoLog = Objects.requireNonNull(table.getUndoLog(), "the table is not versioned");
+        this.timestamp = timestamp;
+        this.indexedTimestamp = timestamp;
+        newestEntryByRow.defaultReturnValue(NO_ENTRY);
+    }
+
+    /**
+     * Appends the key and value columns of the rows, as of {@code timestamp}, whose key starts with {@code prefix}.
+     * The prefix is the whole key or the group's columns.
+     */
+    public static void lookUp(StateStore store, RowTable table, long timestamp, long[] prefix, Batch result) {
+        RowSnapshot snapshot = new RowSnapshot(store, table, timestamp);
+        IntSet candidates = snapshot.findCandidates(prefix);
+        snapshot.undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
+            if (candidates.contains(UndoLog.getRow(entry))) {
+                snapshot.indexEntry(entry);
+            }
+        });
+        snapshot.appendRows(
+                candidates.toIntArray(), row -> Arrays.equals(row, 0, prefix.length, prefix, 0, prefix.length), result);
+    }
+
+    /** Indexes a bounded number of new undo entries, and returns whether {@link #readRange} may now be called. */
+    public boolean catchUp() {
+        long visitedTimestamp = undoLog.visitEntriesAfter(indexedTimestamp, MAX_CATCH_UP_ENTRY_COUNT, this::indexEntry);
+        indexedTimestamp = Math.min(visitedTimestamp, store.getTimestamp());
+        return indexedTimestamp == store.getTimestamp();
+    }
+
+    /** Returns the number of undo entries that this snapshot indexes on the heap. */
+    public int getEntryCount() {
+        return entryAddresses.size();
+    }
+
+    /**
+     * Appends the key and value columns of about {@code rowCount} rows, from {@code fromPosition} on.
+     *
+     * @return the position at which the next range starts
+     */
+    public long readRange(long fromPosition, int rowCount, Batch result) {
+        long width = RowTable.POSITION_LIMIT / (1L + table.getRowCount() + removals.size()) * rowCount;
+        long toPosition = Math.min(RowTable.POSITION_LIMIT, fromPosition + 1 + width);
+        IntArrayList rows = new IntArrayList();
+        table.scanRange(fromPosition, toPosition, rows);
+        LongSortedSet removed = removals.subSet(fromPosition << ROW_BITS, (toPosition << ROW_BITS) - 1);
+        if (!removed.isEmpty()) {
+            IntSet distinctRows = new IntOpenHashSet(rows);
+            removed.forEach((long removal) -> distinctRows.add((int) removal & Integer.MAX_VALUE));
+            rows = new IntArrayList(distinctRows);
+        }
+        appendRows(
+                rows.toIntArray(),
+                row -> table.getPosition(row) >= fromPosition && table.getPosition(row) < toPosition,
+                result);
+        return toPosition;
+    }
+
+    private IntSet findCandidates(long[] prefix) {
+        IntSet candidates = new IntOpenHashSet();
+        if (prefix.length == table.getLayout().keyWidth()) {
+            candidates.add(table.find(prefix));
+            candidates.remove(RowTable.ABSENT);
+        } else {
+            for (int row = table.findGroup(prefix); row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
+                candidates.add(row);
+            }
+        }
+        undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
+            if (UndoLog.getCode(entry) == UndoLog.REMOVED
+                    && Arrays.equals(prefix, readRemovedWords(entry, new long[prefix.length]))) {
+                candidates.add(UndoLog.getRow(entry));
+            }
+        });
+        return candidates;
+    }
+
+    private void indexEntry(long entry) {
+        int row = UndoLog.getRow(entry);
+        previousEntries.add(newestEntryByRow.put(row, entryAddresses.size()));
+        entryAddresses.add(entry);
+        if (UndoLog.getCode(entry) == UndoLog.REMOVED) {
+            long[] key = readRemovedWords(entry, new long[table.getLayout().keyWidth()]);
+            removals.add(table.getPosition(key) << ROW_BITS | row);
+        }
+    }
+
+    /** A row id may have belonged to another key at the timestamp, so {@code isSelected} checks changed rows again. */
+    private void appendRows(int[] rows, Predicate<long[]> isSelected, Batch result) {
+        int rowLimit = undoLog.getRowLimitAt(timestamp);
+        int unchangedCount = 0;
+        long[] words = new long[table.getLayout().getWidth()];
+        for (int row : rows) {
+            if (row >= rowLimit) {
+                continue;
+            }
+            if (!newestEntryByRow.containsKey(row)) {
+                rows[unchangedCount++] = row;
+            } else if (restoreRow(row, words) && isSelected.test(words)) {
+                result.appendRow(words, 1);
+            }
+        }
+        table.readRows(rows, unchangedCount, result);
+    }
+
+    /** Sets {@code words} to the row at the timestamp, and returns whether it existed then. */
+    private boolean restoreRow(int row, long[] words) {
+        boolean isLive = true;
+        Arrays.setAll(words, column -> table.get(row, column));
+        for (int index = newestEntryByRow.get(row); index != NO_ENTRY; index = previousEntries.getInt(index)) {
+            long entry = entryAddresses.getLong(index);
+            int code = UndoLog.getCode(entry);
+            isLive = code != UndoLog.INSERTED;
+            if (code == UndoLog.REMOVED) {
+                readRemovedWords(entry, words);
+            } else if (isLive) {
+                words[code] += UndoLog.getDifference(entry);
+            }
+        }
+        return isLive;
+    }
+
+    private static long[] readRemovedWords(long entry, long[] words) {
+        Arrays.setAll(words, column -> UndoLog.getRemovedWord(entry, column));
+        return words;
+    }
+}

@@ -1,0 +1,154 @@
+package dev.lockstep.state;
+
+import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.memory.Region;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A dense array of fixed-width rows, addressed by row id. A small array doubles on the C heap. A large one is a list
+ * of regions of {@link #REGION_ROW_COUNT} rows each, so it grows without copying.
+ */
+final class RowStorage {
+    private static final int REGION_SHIFT = 18;
+    private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
+    private static final long MAX_SMALL_BYTES = 1 << 20;
+    private static final int INITIAL_CAPACITY = 4;
+
+    private final Allocator allocator;
+    private final int wordCount;
+    private final long rowBytes;
+    private final List<Region> regions = new ArrayList<>();
+    private final IntArrayList freeRows = new IntArrayList();
+    private final BitSet liveRows = new BitSet();
+    private long[] baseAddresses;
+    private int capacity = INITIAL_CAPACITY;
+    private int rowLimit;
+    private boolean isSpilled;
+
+    RowStorage(Allocator allocator, int wordCount) {
+        this.allocator = allocator;
+        this.wordCount = Math.max(1, wordCount);
+        this.rowBytes = (long) this.wordCount * Long.BYTES;
+        this.baseAddresses = new long[] {allocator.allocate(capacity * rowBytes)};
+    }
+
+    long getAddress(int row) {
+        return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
+    }
+
+    /** Returns an exclusive upper bound of all row ids that were ever allocated. */
+    int getRowLimit() {
+        return rowLimit;
+    }
+
+    int getRowCount() {
+        return rowLimit - freeRows.size();
+    }
+
+    long getSizeBytes() {
+        return capacity * rowBytes;
+    }
+
+    BitSet getLiveRows() {
+        return liveRows;
+    }
+
+    /** Returns the id of a zeroed row. */
+    int allocateRow() {
+        int row;
+        if (freeRows.isEmpty()) {
+            if (rowLimit == capacity) {
+                grow();
+            }
+            row = rowLimit++;
+        } else {
+            row = freeRows.popInt();
+            long address = getAddress(row);
+            for (int word = 0; word < wordCount; word++) {
+                Memory.putWord(address, word, 0);
+            }
+        }
+        liveRows.set(row);
+        return row;
+    }
+
+    void freeRow(int row) {
+        liveRows.clear(row);
+        freeRows.add(row);
+    }
+
+    /**
+     * Loads the first and last cache line of each row; a negative id is ignored. The loads do not depend on each
+     * other, so their misses overlap. Returns a meaningless value that the caller must keep alive.
+     */
+    long prefetchRows(int[] rows, int from, int to) {
+        if (isSpilled) {
+            startReads(rows, from, to);
+        }
+        long checksum = 0;
+        for (int index = from; index < to; index++) {
+            long address = getAddress(Math.max(rows[index], 0));
+            checksum += Memory.getLong(address) + Memory.getLong(address + rowBytes - Long.BYTES);
+        }
+        return checksum;
+    }
+
+    void free() {
+        if (regions.isEmpty()) {
+            allocator.free(baseAddresses[0]);
+        }
+        regions.forEach(allocator::freeRegion);
+        baseAddresses = new long[0];
+    }
+
+    private void startReads(int[] rows, int from, int to) {
+        long previousPage = 0;
+        for (int index = from; index < to; index++) {
+            int row = rows[index];
+            if (row >= 0 && getAddress(row) / Region.PAGE_BYTES != previousPage) {
+                previousPage = getAddress(row) / Region.PAGE_BYTES;
+                regions.get(row >>> REGION_SHIFT).startRead(getAddress(row), rowBytes);
+            }
+        }
+    }
+
+    private void grow() {
+        if (!regions.isEmpty()) {
+            if (capacity % REGION_ROW_COUNT == 0) {
+                addRegion();
+            }
+            commitHugePage();
+            return;
+        }
+        long oldAddress = baseAddresses[0];
+        long oldBytes = capacity * rowBytes;
+        if (2 * oldBytes <= MAX_SMALL_BYTES) {
+            baseAddresses[0] = allocator.allocate(2 * oldBytes);
+            capacity *= 2;
+        } else {
+            addRegion();
+            commitHugePage();
+        }
+        Memory.copy(oldAddress, baseAddresses[0], oldBytes);
+        allocator.free(oldAddress);
+    }
+
+    private void addRegion() {
+        Region region = allocator.reserveRegion(REGION_ROW_COUNT * rowBytes, false);
+        regions.add(region);
+        baseAddresses = Arrays.copyOf(baseAddresses, regions.size());
+        baseAddresses[regions.size() - 1] = region.getAddress();
+    }
+
+    private void commitHugePage() {
+        Region region = regions.getLast();
+        region.commit(region.getCommittedBytes() + Allocator.HUGE_PAGE_BYTES);
+        isSpilled |= region.isSpilled();
+        capacity = Math.toIntExact((regions.size() - 1L) * REGION_ROW_COUNT + region.getCommittedBytes() / rowBytes);
+    }
+}

@@ -1,0 +1,300 @@
+package dev.lockstep.state;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An off-heap map from keys to values, both fixed numbers of words, which can also be a multimap by key prefix.
+ *
+ * <p>A row is named by an id that is stable until the row is removed; {@link #ABSENT} means no row. Ids are physical:
+ * they differ between replicas and after a restore. The table retains the handles of its keys and values. Batched
+ * calls overlap cache misses and are several times faster than single-key calls on a large table. They take keys from
+ * the leading arrays of {@code keyColumns} and ignore any others. One thread owns a table.
+ */
+public final class RowTable {
+    public static final int ABSENT = -1;
+
+    /** The exclusive upper bound of {@linkplain #getPosition positions}. */
+    public static final long POSITION_LIMIT = 1L << Integer.SIZE;
+
+    private final String name;
+    private final TableLayout layout;
+    private final ValuePool pool;
+    private final ProbeBuffers buffers;
+    private final RowStorage storage;
+    private final KeyIndex index;
+    private final ChangeTracker tracker;
+    private final @Nullable GroupIndex groups;
+    private @Nullable UndoLog undoLog;
+
+    RowTable(StateStore store, String name, TableLayout layout) {
+        this.name = name;
+        this.layout = layout;
+        this.pool = store.getPool();
+        this.buffers = store.getProbeBuffers();
+        byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+        long seed = Hashing.hashBytes(nameBytes, 0, nameBytes.length);
+        int linkColumn = layout.getWidth() + layout.scratchWidth();
+        storage = new RowStorage(store.getAllocator(), linkColumn + (layout.hasGroups() ? 1 : 0));
+        index = new KeyIndex(store, storage, layout.keyWidth(), seed);
+        groups = layout.hasGroups() ? new GroupIndex(store, storage, layout.groupWidth(), linkColumn, ~seed) : null;
+        tracker = new ChangeTracker(storage, pool, layout.keyWidth());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the layout that the table was created with. */
+    public TableLayout getLayout() {
+        return layout;
+    }
+
+    public int getRowCount() {
+        return storage.getRowCount();
+    }
+
+    /** Returns the native memory of the rows, indexes and undo log. */
+    public long getSizeBytes() {
+        return storage.getSizeBytes()
+                + index.getSlots().getSizeBytes()
+                + (groups == null ? 0 : groups.getHeads().getSlots().getSizeBytes())
+                + (undoLog == null ? 0 : undoLog.getSizeBytes());
+    }
+
+    public int find(long[] key) {
+        return index.find(index.hashKey(key), key);
+    }
+
+    /** Returns the row of {@code key}, inserting one whose value and scratch words are 0 if there is none. */
+    public int findOrInsert(long[] key) {
+        int hash = index.hashKey(key);
+        int row = index.find(hash, key);
+        if (row == ABSENT) {
+            row = insert(hash, key);
+            if (groups != null) {
+                groups.link(row, groups.getHeads().hashKey(key));
+            }
+        }
+        return row;
+    }
+
+    /** Sets the first {@code count} of {@code rows} to the rows of the keys, or {@link #ABSENT}. */
+    public void findAll(long[][] keyColumns, int count, int[] rows) {
+        index.findAll(keyColumns, count, rows);
+    }
+
+    /** The batched form of {@link #findOrInsert}. Keys may repeat. */
+    public void findOrInsertAll(long[][] keyColumns, int count, int[] rows) {
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            int[] hashes = index.hashBlock(keyColumns, from, to);
+            if (index.findBlock(keyColumns, from, to, hashes, rows) > 0) {
+                insertAbsent(keyColumns, from, to, hashes, rows);
+            }
+        }
+    }
+
+    /** Returns a key, value or scratch word. */
+    public long get(int row, int column) {
+        return Memory.getWord(storage.getAddress(row), column);
+    }
+
+    /** Sets a value word; {@code column} counts the key columns too. */
+    public void set(int row, int column, long word) {
+        long address = storage.getAddress(row);
+        long oldWord = Memory.getWord(address, column);
+        if (oldWord == word) {
+            return;
+        }
+        tracker.markUpdated(row);
+        if (undoLog != null) {
+            undoLog.logUpdate(row, column, oldWord, word);
+        }
+        if (!Words.isInline(Math.min(oldWord, word))) {
+            pool.retain(word);
+            pool.release(oldWord);
+        }
+        Memory.putWord(address, column, word);
+    }
+
+    /** Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion. */
+    public long getAddress(int row) {
+        return storage.getAddress(row);
+    }
+
+    /**
+     * Returns the row's address for direct writes of value words, until an insertion or the end of the step. The
+     * caller retains and releases handles. Direct writes bypass the undo log, so the table must not be versioned.
+     */
+    public long beginUpdate(int row) {
+        if (undoLog != null) {
+            throw new IllegalStateException("table=" + name + " is versioned and must be written with set");
+        }
+        tracker.markUpdated(row);
+        return storage.getAddress(row);
+    }
+
+    /** Removes a row. Its id may be given to the next inserted row. */
+    public void remove(int row) {
+        index.getSlots().remove(index.hashRow(row), row);
+        if (groups != null) {
+            groups.unlink(row);
+        }
+        tracker.markRemoved(row);
+        if (undoLog != null) {
+            undoLog.logRemove(row, storage.getAddress(row));
+        }
+        releaseHandles(row);
+        storage.freeRow(row);
+    }
+
+    /** Returns the first row of the group with this key prefix, or {@link #ABSENT}. */
+    public int findGroup(long[] prefix) {
+        KeyIndex heads = getGroups().getHeads();
+        return heads.find(heads.hashKey(prefix), prefix);
+    }
+
+    /** The batched form of {@link #findGroup}. */
+    public void findGroups(long[][] prefixColumns, int count, int[] firstRows) {
+        getGroups().getHeads().findAll(prefixColumns, count, firstRows);
+    }
+
+    /** Returns the next row of the same group, in no particular order, or {@link #ABSENT}. */
+    public int getNextInGroup(int row) {
+        return getGroups().getNext(row);
+    }
+
+    public int getGroupSize(int firstRow) {
+        return getGroups().getSize(firstRow);
+    }
+
+    /** Returns the lowest row id that is at least {@code fromRow}, or {@link #ABSENT}: the fastest full scan. */
+    public int getNextRow(int fromRow) {
+        return storage.getLiveRows().nextSetBit(fromRow);
+    }
+
+    /** Returns a hash of the key that depends only on its content and the table's name, so replicas agree on it. */
+    public long getPosition(long[] key) {
+        return Integer.toUnsignedLong(index.hashKey(key));
+    }
+
+    /** Returns the end of a range that starts at {@code fromPosition} and holds about {@code rowCount} rows. */
+    public long getRangeEnd(long fromPosition, int rowCount) {
+        return Math.min(POSITION_LIMIT, fromPosition + 1 + POSITION_LIMIT / Math.max(1, getRowCount()) * rowCount);
+    }
+
+    /** Appends the rows whose position is at least {@code fromPosition} and below {@code toPosition}. */
+    public void scanRange(long fromPosition, long toPosition, IntArrayList rows) {
+        index.getSlots().scanRange(fromPosition, toPosition, rows::add);
+    }
+
+    /** Appends the leading columns of {@code rows[0..count)} to {@code batch}, each with weight 1. */
+    public void readRows(int[] rows, int count, Batch batch) {
+        long[][] columns = batch.getColumns();
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            prefetchRows(rows, from, to);
+            for (int rowIndex = from; rowIndex < to; rowIndex++) {
+                long address = storage.getAddress(rows[rowIndex]);
+                int target = batch.addRow(1);
+                for (int column = 0; column < columns.length; column++) {
+                    columns[column][target] = Memory.getWord(address, column);
+                }
+            }
+        }
+    }
+
+    void prefetchRows(int[] rows, int from, int to) {
+        buffers.prefetchChecksum += storage.prefetchRows(rows, from, to);
+    }
+
+    RowStorage getStorage() {
+        return storage;
+    }
+
+    ChangeTracker getTracker() {
+        return tracker;
+    }
+
+    @Nullable
+    UndoLog getUndoLog() {
+        return undoLog;
+    }
+
+    void setUndoLog(UndoLog newUndoLog) {
+        undoLog = newUndoLog;
+    }
+
+    /** Releases the handles and the memory. */
+    void free() {
+        tracker.free();
+        for (int row = getNextRow(0); row != ABSENT; row = getNextRow(row + 1)) {
+            releaseHandles(row);
+        }
+        freeMemory();
+    }
+
+    /** Frees the memory, after which any access throws instead of reading it. */
+    void freeMemory() {
+        if (undoLog != null) {
+            undoLog.free();
+        }
+        if (groups != null) {
+            groups.getHeads().getSlots().free();
+        }
+        index.getSlots().free();
+        storage.free();
+    }
+
+    private void insertAbsent(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
+        int insertedCount = 0;
+        for (int rowIndex = from; rowIndex < to; rowIndex++) {
+            if (rows[rowIndex] == ABSENT) {
+                long[] key = index.gatherKey(keyColumns, rowIndex);
+                int row = index.find(hashes[rowIndex - from], key);
+                if (row == ABSENT) {
+                    row = insert(hashes[rowIndex - from], key);
+                    buffers.insertedRows[insertedCount++] = row;
+                }
+                rows[rowIndex] = row;
+            }
+        }
+        if (groups != null) {
+            groups.linkAll(buffers.insertedRows, insertedCount);
+        }
+    }
+
+    private int insert(int hash, long[] key) {
+        int row = storage.allocateRow();
+        long address = storage.getAddress(row);
+        for (int column = 0; column < layout.keyWidth(); column++) {
+            Memory.putWord(address, column, key[column]);
+            pool.retain(key[column]);
+        }
+        index.getSlots().insert(hash, row);
+        tracker.markInserted(row);
+        if (undoLog != null) {
+            undoLog.logInsert(row);
+        }
+        return row;
+    }
+
+    private void releaseHandles(int row) {
+        long address = storage.getAddress(row);
+        for (int column = 0; column < layout.getWidth(); column++) {
+            pool.release(Memory.getWord(address, column));
+        }
+    }
+
+    private GroupIndex getGroups() {
+        return Objects.requireNonNull(groups, "the table's layout has no groupWidth");
+    }
+}

@@ -1,0 +1,21 @@
+package dev.lockstep.state;
+
+import java.util.List;
+import java.util.NavigableSet;
+
+/** All of a store's state at one timestamp, readable while later steps run, until it is closed. */
+public record StateCapture(long timestamp, List<TableCapture> tables, List<LogCapture> logs, StateStore.Pin pin)
+        implements AutoCloseable {
+    /**
+     * A chunk log, to be read at the capture's timestamp.
+     *
+     * @param replacedSequences the chunks that were replaced or removed since the previous mark
+     */
+    public record LogCapture(ChunkLog log, long sequenceLimit, NavigableSet<Long> replacedSequences) {}
+
+    @Override
+    public void close() {
+        tables.forEach(TableCapture::close);
+        pin.close();
+    }
+}

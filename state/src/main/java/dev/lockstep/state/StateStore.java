@@ -1,0 +1,226 @@
+package dev.lockstep.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.MemoryBudget;
+import java.lang.ref.Cleaner;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All durable state of one shard: named {@link RowTable}s and {@link ChunkLog}s. Names must be the same on every shard
+ * and replica, and a name is never reused for other content while its table exists. One thread owns a store, and calls
+ * {@link #beginStep} before the writes of each timestamp. Reads at earlier timestamps and checkpoints run between steps.
+ */
+public final class StateStore implements AutoCloseable {
+    /** How far back reads can go: the promised 60 s, plus the lead of a worker over the published timestamp. */
+    public static final long HISTORY_MILLIS = 65_000;
+
+    private static final long NO_MARK = -1;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final ValuePool pool;
+    private final Allocator allocator;
+    private final Cleaner.Cleanable cleanable;
+    private final ProbeBuffers probeBuffers = new ProbeBuffers();
+    private final Map<String, RowTable> tables = new LinkedHashMap<>();
+    private final Map<String, ChunkLog> logs = new LinkedHashMap<>();
+    private final List<RowTable> versionedTables = new ArrayList<>();
+    private final List<DroppedLog> droppedLogs = new ArrayList<>();
+    private final List<Pin> pins = new ArrayList<>();
+    private long timestamp;
+    private long horizon;
+    private long markTimestamp = NO_MARK;
+
+    /** Keeps a timestamp readable until it is closed. */
+    public final class Pin implements AutoCloseable {
+        private final long pinnedTimestamp;
+
+        private Pin(long pinnedTimestamp) {
+            this.pinnedTimestamp = pinnedTimestamp;
+        }
+
+        @Override
+        public void close() {
+            pins.remove(this);
+        }
+    }
+
+    private record DroppedLog(long timestamp, ChunkLog log) {}
+
+    /** Creates an empty store. Its memory is freed by {@link #close}, or else when it becomes unreachable. */
+    public StateStore(ValuePool pool, MemoryBudget budget) {
+        this.pool = pool;
+        this.allocator = new Allocator(budget);
+        // Every table refers to the probe buffers, so they are reachable for as long as any of the memory is.
+        this.cleanable = CLEANER.register(probeBuffers, allocator::close);
+    }
+
+    public ValuePool getPool() {
+        return pool;
+    }
+
+    /** Returns the timestamp of the current or last step. */
+    public long getTimestamp() {
+        return timestamp;
+    }
+
+    /** Returns the oldest timestamp that can be read or pinned. */
+    public long getHorizon() {
+        return horizon;
+    }
+
+    /** Starts the writes of a timestamp, and frees the history that has become too old. */
+    public void beginStep(long newTimestamp) {
+        checkArgument(newTimestamp >= timestamp, "timestamp=%s is below the last one, %s", newTimestamp, timestamp);
+        long newHorizon = Math.min(timestamp, newTimestamp - HISTORY_MILLIS);
+        for (Pin pin : pins) {
+            newHorizon = Math.min(newHorizon, pin.pinnedTimestamp);
+        }
+        horizon = Math.max(horizon, newHorizon);
+        timestamp = newTimestamp;
+        versionedTables.forEach(this::beginUndoStep);
+        logs.values().forEach(log -> log.compact(horizon));
+        while (!droppedLogs.isEmpty() && droppedLogs.getFirst().timestamp() <= horizon) {
+            droppedLogs.removeFirst().log().free();
+        }
+    }
+
+    /** Makes restored content the state at {@code restoredTimestamp}, with no history before it. */
+    public void resetHistory(long restoredTimestamp) {
+        horizon = restoredTimestamp;
+        beginStep(restoredTimestamp);
+    }
+
+    public Pin pin(long pinnedTimestamp) {
+        checkArgument(pinnedTimestamp >= horizon, "timestamp=%s is below horizon=%s", pinnedTimestamp, horizon);
+        Pin pin = new Pin(pinnedTimestamp);
+        pins.add(pin);
+        return pin;
+    }
+
+    /**
+     * Returns the table with this name, creating it if needed. The layout of an existing table must be equal, except
+     * that versioning can be turned on; the table is then readable from the end of the current step.
+     */
+    public RowTable openTable(String name, TableLayout layout) {
+        RowTable table = tables.computeIfAbsent(name, _ -> new RowTable(this, name, layout));
+        checkArgument(
+                table.getLayout().withVersioning(false).equals(layout.withVersioning(false)),
+                "table=%s has layout=%s, not %s",
+                name,
+                table.getLayout(),
+                layout);
+        if (layout.isVersioned() && table.getUndoLog() == null) {
+            table.setUndoLog(new UndoLog(allocator, pool, layout.getWidth()));
+            versionedTables.add(table);
+            beginUndoStep(table);
+        }
+        return table;
+    }
+
+    public @Nullable RowTable findTable(String name) {
+        return tables.get(name);
+    }
+
+    public Collection<RowTable> getTables() {
+        return Collections.unmodifiableCollection(tables.values());
+    }
+
+    /** Frees a table if it exists. It and its snapshots must not be used afterward. */
+    public void dropTable(String name) {
+        RowTable table = tables.remove(name);
+        if (table != null) {
+            versionedTables.remove(table);
+            table.free();
+        }
+    }
+
+    /** Returns the chunk log with this name, creating it if needed. The name of a dropped log is not reused. */
+    public ChunkLog openLog(String name) {
+        return logs.computeIfAbsent(name, _ -> new ChunkLog(this, name));
+    }
+
+    /** Removes a chunk log if it exists, and frees it once no checkpoint can still be reading it. */
+    public void dropLog(String name) {
+        ChunkLog log = logs.remove(name);
+        if (log != null) {
+            droppedLogs.add(new DroppedLog(timestamp + 1, log));
+        }
+    }
+
+    /** Returns the native memory of all tables and logs. */
+    public long getSizeBytes() {
+        return tables.values().stream().mapToLong(RowTable::getSizeBytes).sum()
+                + logs.values().stream().mapToLong(ChunkLog::getSizeBytes).sum();
+    }
+
+    /** Returns whether changes are tracked relative to the state at {@code baseTimestamp}. */
+    public boolean isMarkedAt(long baseTimestamp) {
+        return markTimestamp == baseTimestamp;
+    }
+
+    /**
+     * Tracks changes from the current timestamp on, without writing a checkpoint: the other replica writes this one,
+     * and this replica can then write the next as an increment to it. Any open capture must be closed first.
+     */
+    public void markCheckpoint() {
+        tables.values().forEach(table -> table.getTracker().mark());
+        logs.values().forEach(ChunkLog::mark);
+        markTimestamp = timestamp;
+    }
+
+    /** Marks a checkpoint, and returns the changes since the previous mark, or all rows if {@code isFull}. */
+    public StateCapture beginCapture(boolean isFull) {
+        List<TableCapture> tableCaptures = new ArrayList<>();
+        for (RowTable table : tables.values()) {
+            // Local rows are merged by addition when they are restored, which an increment cannot express.
+            boolean isLocal = table.getLayout().partitioning().equals(Partitioning.LOCAL);
+            tableCaptures.add(table.getTracker().beginCapture(table, isFull || isLocal));
+        }
+        List<StateCapture.LogCapture> logCaptures = new ArrayList<>();
+        for (ChunkLog log : logs.values()) {
+            logCaptures.add(new StateCapture.LogCapture(log, log.getSequenceLimit(), log.mark()));
+        }
+        markTimestamp = timestamp;
+        return new StateCapture(timestamp, tableCaptures, logCaptures, pin(timestamp));
+    }
+
+    /** Frees all native memory. The store's tables and logs must not be used afterward. */
+    @Override
+    public void close() {
+        tables.values().forEach(RowTable::freeMemory);
+        tables.clear();
+        versionedTables.clear();
+        logs.values().forEach(ChunkLog::free);
+        logs.clear();
+        droppedLogs.clear();
+        cleanable.clean();
+    }
+
+    Allocator getAllocator() {
+        return allocator;
+    }
+
+    ProbeBuffers getProbeBuffers() {
+        return probeBuffers;
+    }
+
+    boolean hasCheckpointMark() {
+        return markTimestamp != NO_MARK;
+    }
+
+    private void beginUndoStep(RowTable table) {
+        UndoLog undoLog = table.getUndoLog();
+        if (undoLog != null) {
+            undoLog.beginStep(timestamp, table.getStorage().getRowLimit(), horizon);
+        }
+    }
+}

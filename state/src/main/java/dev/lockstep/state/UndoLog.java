@@ -1,0 +1,265 @@
+package dev.lockstep.state;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What is needed to turn a table's rows back into those of an earlier timestamp, by row id. It is an off-heap list of
+ * blocks of entries, and most entries are one word:
+ *
+ * <pre>
+ * | row: 31 bits | code: 11 bits | difference: 22 bits | further words                                 |
+ * | row          | a column      | old - new           | none, or the difference if it is OVERFLOW     |
+ * | row          | INSERTED      |                     | none                                          |
+ * | row          | REMOVED       |                     | the row's key and values                      |
+ * | row limit    | STEP          |                     | the timestamp of the entries that follow      |
+ * </pre>
+ *
+ * Rows at or above a step's row limit were appended by it and have no entries, so a bulk load logs nothing. Every block
+ * starts with a STEP entry and retains the handles that its entries refer to.
+ */
+final class UndoLog {
+    static final int MAX_WIDTH = 2040;
+    static final int INSERTED = MAX_WIDTH;
+    static final int REMOVED = MAX_WIDTH + 1;
+
+    private static final int STEP = MAX_WIDTH + 2;
+    private static final int STEP_WORD_COUNT = 2;
+    private static final int CODE_BITS = 11;
+    private static final int DIFFERENCE_BITS = 22;
+    private static final long OVERFLOW = -(1L << (DIFFERENCE_BITS - 1));
+    private static final int MIN_BLOCK_BYTES = 256;
+
+    private final Allocator allocator;
+    private final ValuePool pool;
+    private final int width;
+    private final List<Block> blocks = new ArrayList<>();
+    private long stepTimestamp;
+    private int stepRowLimit;
+    private long writeAddress;
+
+    /** The end of the last block, or 0 until the current step has its STEP entry. */
+    private long writeLimit;
+
+    private static final class Block {
+        final long address;
+        final int sizeBytes;
+        final LongArrayList handles = new LongArrayList(0);
+        final IntArrayList stepOffsets = new IntArrayList(0);
+        long endAddress;
+        long lastTimestamp;
+
+        Block(long address, int sizeBytes) {
+            this.address = address;
+            this.sizeBytes = sizeBytes;
+        }
+
+        /** Returns the first STEP entry after {@code timestamp}, which must be below {@link #lastTimestamp}. */
+        long findStepAfter(long timestamp) {
+            int index = stepOffsets.size() - 1;
+            while (index > 0 && getStepTimestamp(address + stepOffsets.getInt(index - 1)) > timestamp) {
+                index--;
+            }
+            return address + stepOffsets.getInt(index);
+        }
+    }
+
+    /** Receives the addresses of entries, oldest first. */
+    interface EntryVisitor {
+        void visit(long entryAddress);
+    }
+
+    UndoLog(Allocator allocator, ValuePool pool, int width) {
+        this.allocator = allocator;
+        this.pool = pool;
+        this.width = width;
+    }
+
+    /** Starts a step, and frees the blocks that no read at {@code horizon} or later needs. */
+    void beginStep(long timestamp, int rowLimit, long horizon) {
+        stepTimestamp = timestamp;
+        stepRowLimit = rowLimit;
+        writeLimit = 0;
+        while (!blocks.isEmpty() && blocks.getFirst().lastTimestamp <= horizon) {
+            freeBlock(blocks.removeFirst());
+        }
+    }
+
+    void logUpdate(int row, int column, long oldWord, long newWord) {
+        if (row >= stepRowLimit) {
+            return;
+        }
+        reserve(2);
+        long difference = oldWord - newWord;
+        if (difference > OVERFLOW && difference < -OVERFLOW) {
+            append(toHeader(row, column, difference));
+        } else {
+            append(toHeader(row, column, OVERFLOW));
+            append(difference);
+        }
+        retain(oldWord);
+    }
+
+    void logInsert(int row) {
+        reserve(1);
+        if (row < stepRowLimit) {
+            append(toHeader(row, INSERTED, 0));
+        }
+    }
+
+    void logRemove(int row, long rowAddress) {
+        if (row >= stepRowLimit) {
+            return;
+        }
+        reserve(1 + width);
+        append(toHeader(row, REMOVED, 0));
+        for (int column = 0; column < width; column++) {
+            long word = Memory.getWord(rowAddress, column);
+            append(word);
+            retain(word);
+        }
+    }
+
+    /** Returns the row limit at {@code timestamp}, or {@link Integer#MAX_VALUE} if nothing changed since. */
+    int getRowLimitAt(long timestamp) {
+        int blockIndex = findBlockAfter(timestamp);
+        return blockIndex == blocks.size()
+                ? Integer.MAX_VALUE
+                : getRow(blocks.get(blockIndex).findStepAfter(timestamp));
+    }
+
+    /**
+     * Visits the entries of whole steps after {@code timestamp}, stopping once {@code entryLimit} is exceeded.
+     *
+     * @return the timestamp through which entries were visited, or {@link Long#MAX_VALUE} if all were
+     */
+    long visitEntriesAfter(long timestamp, long entryLimit, EntryVisitor visitor) {
+        long visitedTimestamp = timestamp;
+        long entryCount = 0;
+        for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
+            long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
+            for (long entry = block.findStepAfter(timestamp);
+                    entry < endAddress;
+                    entry += getWordCount(entry) * Long.BYTES) {
+                if (getCode(entry) != STEP) {
+                    visitor.visit(entry);
+                    entryCount++;
+                } else if (entryCount > entryLimit && getStepTimestamp(entry) > visitedTimestamp) {
+                    return visitedTimestamp;
+                } else {
+                    visitedTimestamp = getStepTimestamp(entry);
+                }
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    long getSizeBytes() {
+        return blocks.stream().mapToLong(block -> block.sizeBytes).sum();
+    }
+
+    void free() {
+        blocks.forEach(this::freeBlock);
+        blocks.clear();
+    }
+
+    static int getRow(long entry) {
+        return (int) (Memory.getLong(entry) >>> (CODE_BITS + DIFFERENCE_BITS));
+    }
+
+    /** Returns {@link #INSERTED}, {@link #REMOVED} or the updated column. */
+    static int getCode(long entry) {
+        return (int) (Memory.getLong(entry) >>> DIFFERENCE_BITS) & ((1 << CODE_BITS) - 1);
+    }
+
+    /** Returns the old word minus the new word of an update, with wraparound. */
+    static long getDifference(long entry) {
+        long difference = getInlineDifference(entry);
+        return difference == OVERFLOW ? Memory.getWord(entry, 1) : difference;
+    }
+
+    static long getRemovedWord(long entry, int column) {
+        return Memory.getWord(entry, 1 + column);
+    }
+
+    private static long getStepTimestamp(long entry) {
+        return Memory.getWord(entry, 1);
+    }
+
+    private int findBlockAfter(long timestamp) {
+        int blockIndex = blocks.size();
+        while (blockIndex > 0 && blocks.get(blockIndex - 1).lastTimestamp > timestamp) {
+            blockIndex--;
+        }
+        return blockIndex;
+    }
+
+    private long getWordCount(long entry) {
+        int code = getCode(entry);
+        if (code == REMOVED) {
+            return 1L + width;
+        }
+        return code == STEP || getInlineDifference(entry) == OVERFLOW ? 2 : 1;
+    }
+
+    private static long getInlineDifference(long entry) {
+        return Memory.getLong(entry) << (Long.SIZE - DIFFERENCE_BITS) >> (Long.SIZE - DIFFERENCE_BITS);
+    }
+
+    private static long toHeader(int row, int code, long difference) {
+        return ((long) row << CODE_BITS | code) << DIFFERENCE_BITS | (difference & ((1L << DIFFERENCE_BITS) - 1));
+    }
+
+    private void append(long word) {
+        Memory.putLong(writeAddress, word);
+        writeAddress += Long.BYTES;
+    }
+
+    private void retain(long word) {
+        if (Words.isHandle(word)) {
+            pool.retain(word);
+            blocks.getLast().handles.add(word);
+        }
+    }
+
+    private void reserve(int wordCount) {
+        if (writeAddress + (long) wordCount * Long.BYTES > writeLimit) {
+            appendStepEntry((STEP_WORD_COUNT + wordCount) * Long.BYTES);
+        }
+    }
+
+    private void appendStepEntry(int requiredBytes) {
+        if (blocks.isEmpty()) {
+            addBlock(Math.max(MIN_BLOCK_BYTES, requiredBytes));
+        } else if (writeAddress + requiredBytes > blocks.getLast().address + blocks.getLast().sizeBytes) {
+            blocks.getLast().endAddress = writeAddress;
+            addBlock(Math.clamp(2L * blocks.getLast().sizeBytes, requiredBytes, Allocator.BLOCK_BYTES));
+        }
+        Block block = blocks.getLast();
+        block.lastTimestamp = stepTimestamp;
+        block.stepOffsets.add((int) (writeAddress - block.address));
+        writeLimit = block.address + block.sizeBytes;
+        append(toHeader(stepRowLimit, STEP, 0));
+        append(stepTimestamp);
+    }
+
+    private void addBlock(int sizeBytes) {
+        writeAddress = sizeBytes == Allocator.BLOCK_BYTES ? allocator.allocateBlock() : allocator.allocate(sizeBytes);
+        blocks.add(new Block(writeAddress, sizeBytes));
+    }
+
+    private void freeBlock(Block block) {
+        block.handles.forEach((long handle) -> pool.release(handle));
+        if (block.sizeBytes == Allocator.BLOCK_BYTES) {
+            allocator.freeBlock(block.address);
+        } else {
+            allocator.free(block.address);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.lockstep.state.checkpoint;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LittleEndian;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.state.TableLayout;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One shard's complete state at a timestamp, as references to stored parts, some of them written by earlier
+ * checkpoints. The encoding is a version, the fields in order and a CRC-32C.
+ *
+ * @param rowParts the last full checkpoint of the tables and the increments since, in the order they are applied
+ * @param metadata the owner's own state, such as the catalog
+ */
+public record CheckpointManifest(
+        long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
+    static final int FORMAT_VERSION = 1;
+
+    /**
+     * Stored bytes.
+     *
+     * @param locator whatever the caller needs to fetch the bytes
+     * @param timestamp that of the checkpoint that wrote the part
+     */
+    public record Part(byte[] locator, long timestamp, int sizeBytes, int checksum) {
+        /** Returns whether {@code bytes} are this part's; if not, the caller should fetch another copy. */
+        public boolean matches(byte[] bytes) {
+            return bytes.length == sizeBytes && Hashing.computeChecksum(bytes, 0, bytes.length) == checksum;
+        }
+
+        private void writeTo(ByteWriter writer) {
+            writer.writeBytes(locator)
+                    .writeVarint(timestamp)
+                    .writeVarint(sizeBytes)
+                    .writeInt(checksum);
+        }
+
+        private static Part readFrom(ByteReader reader) {
+            return new Part(reader.readBytes(), reader.readVarint(), reader.readVarintAsInt(), reader.readInt());
+        }
+    }
+
+    /** A row table, whose blocks in parts older than {@code fullTimestamp} are obsolete. */
+    public record Table(String name, TableLayout layout, long fullTimestamp, int rowCount) {
+        private void writeTo(ByteWriter writer) {
+            layout.writeTo(writer.writeString(name));
+            writer.writeVarint(fullTimestamp).writeVarint(rowCount);
+        }
+
+        private static Table readFrom(ByteReader reader) {
+            return new Table(
+                    reader.readString(), TableLayout.readFrom(reader), reader.readVarint(), reader.readVarintAsInt());
+        }
+    }
+
+    /** A chunk log; its runs are in sequence order, and all chunks outside them are empty. */
+    public record Log(String name, long sequenceLimit, List<ChunkRun> runs) {
+        private void writeTo(ByteWriter writer) {
+            writer.writeString(name).writeVarint(sequenceLimit).writeList(runs, ChunkRun::writeTo);
+        }
+
+        private static Log readFrom(ByteReader reader) {
+            return new Log(reader.readString(), reader.readVarint(), reader.readList(ChunkRun::readFrom));
+        }
+    }
+
+    /** The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}. */
+    public record ChunkRun(long fromSequence, long toSequence, Part part) {
+        private void writeTo(ByteWriter writer) {
+            part.writeTo(writer.writeVarint(fromSequence).writeVarint(toSequence));
+        }
+
+        private static ChunkRun readFrom(ByteReader reader) {
+            return new ChunkRun(reader.readVarint(), reader.readVarint(), Part.readFrom(reader));
+        }
+    }
+
+    /** Returns every part that a restore needs, and that must therefore be kept. */
+    public List<Part> getParts() {
+        List<Part> parts = new ArrayList<>(rowParts);
+        logs.forEach(log -> log.runs().forEach(run -> parts.add(run.part())));
+        return parts;
+    }
+
+    public byte[] encode() {
+        ByteWriter writer = new ByteWriter().writeVarint(FORMAT_VERSION).writeVarint(timestamp);
+        writer.writeVarint(range.index()).writeVarint(range.count());
+        writer.writeList(tables, Table::writeTo)
+                .writeList(rowParts, Part::writeTo)
+                .writeList(logs, Log::writeTo);
+        writer.writeBytes(metadata);
+        return writer.writeInt(Hashing.computeChecksum(writer.getArray(), 0, writer.getSize()))
+                .toByteArray();
+    }
+
+    /** Decodes a manifest, or throws DATA_CORRUPTED. */
+    public static CheckpointManifest decode(byte[] bytes) {
+        int length = bytes.length - Integer.BYTES;
+        if (length < 0 || Hashing.computeChecksum(bytes, 0, length) != LittleEndian.getInt(bytes, length)) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED, "checkpoint manifest of sizeBytes=%d has a wrong checksum", bytes.length);
+        }
+        ByteReader reader = new ByteReader(bytes, 0, length);
+        reader.checkVersion("checkpoint manifest", FORMAT_VERSION);
+        return new CheckpointManifest(
+                reader.readVarint(),
+                new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
+                reader.readList(Table::readFrom),
+                reader.readList(Part::readFrom),
+                reader.readList(Log::readFrom),
+                reader.readBytes());
+    }
+}

@@ -1,0 +1,60 @@
+package dev.lockstep.state.checkpoint;
+
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Cuts one checkpoint's bytes into numbered parts, and remembers their sizes and checksums for the manifest. */
+final class PartBuffer {
+    /** A part ends with the first block or chunk that reaches this size. */
+    static final int TARGET_PART_BYTES = 1 << 20;
+
+    private final long timestamp;
+    private final ByteWriter writer = new ByteWriter();
+    private final List<Part> parts = new ArrayList<>();
+    private List<byte[]> sealedParts = new ArrayList<>();
+
+    PartBuffer(long timestamp) {
+        this.timestamp = timestamp;
+    }
+
+    ByteWriter getWriter() {
+        return writer;
+    }
+
+    boolean isEmpty() {
+        return writer.getSize() == 0;
+    }
+
+    boolean isFull() {
+        return writer.getSize() >= TARGET_PART_BYTES;
+    }
+
+    int getPartCount() {
+        return parts.size();
+    }
+
+    /** Ends the current part, unless it is empty. */
+    void seal() {
+        if (!isEmpty()) {
+            byte[] bytes = writer.toByteArray();
+            writer.clear();
+            sealedParts.add(bytes);
+            parts.add(new Part(new byte[0], timestamp, bytes.length, Hashing.computeChecksum(bytes, 0, bytes.length)));
+        }
+    }
+
+    /** Returns the parts that were sealed since the last call. */
+    List<byte[]> takeSealedParts() {
+        List<byte[]> result = sealedParts;
+        sealedParts = new ArrayList<>();
+        return result;
+    }
+
+    Part describePart(int partIndex, List<byte[]> locators) {
+        Part part = parts.get(partIndex);
+        return new Part(locators.get(partIndex), timestamp, part.sizeBytes(), part.checksum());
+    }
+}

@@ -1,0 +1,25 @@
+package dev.lockstep.state.checkpoint;
+
+import dev.lockstep.core.Hashing;
+
+/** The hashes that {@link Hashing#getRangeIndex} maps to shard {@code index} of {@code count}. */
+public record ShardRange(int index, int count) {
+    public boolean contains(long hash) {
+        return Hashing.getRangeIndex(hash, count) == index;
+    }
+
+    public boolean overlaps(ShardRange other) {
+        return getFirstPrefix(index) < other.getFirstPrefix(other.index + 1)
+                && other.getFirstPrefix(other.index) < getFirstPrefix(index + 1);
+    }
+
+    /** Maps any number to a hash in this range, uniformly. */
+    long scatter(long number) {
+        long width = getFirstPrefix(index + 1) - getFirstPrefix(index);
+        return (getFirstPrefix(index) + Math.floorMod(Hashing.combine(Hashing.SEED, number), width)) << Integer.SIZE;
+    }
+
+    private long getFirstPrefix(int shardIndex) {
+        return Math.ceilDiv((long) shardIndex << Integer.SIZE, count);
+    }
+}

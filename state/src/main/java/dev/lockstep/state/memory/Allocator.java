@@ -1,0 +1,93 @@
+package dev.lockstep.state.memory;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Owns one shard's native memory, so that {@link #close} frees all of it. Small allocations come from the C heap and
+ * large ones from transparent huge pages. Single-threaded.
+ */
+public final class Allocator implements AutoCloseable {
+    public static final long HUGE_PAGE_BYTES = Libc.HUGE_PAGE_BYTES;
+
+    /** The size of the recycled blocks that logs are made of. */
+    public static final int BLOCK_BYTES = 64 << 10;
+
+    private final MemoryBudget budget;
+    private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
+    private final Set<Region> regions = new HashSet<>();
+    private final LongArrayList freeBlocks = new LongArrayList();
+
+    public Allocator(MemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    /** Returns zeroed memory that never spills. */
+    public long allocate(long sizeBytes) {
+        long address = isMapped(sizeBytes) ? Libc.mapHugePages(sizeBytes) : Libc.allocateZeroed(sizeBytes);
+        sizeByAddress.put(address, sizeBytes);
+        budget.addResidentBytes(sizeBytes);
+        return address;
+    }
+
+    public void free(long address) {
+        long sizeBytes = sizeByAddress.remove(address);
+        if (sizeBytes == 0) {
+            throw new IllegalArgumentException("address=%#x is not allocated".formatted(address));
+        }
+        release(address, sizeBytes);
+    }
+
+    /** Returns {@link #BLOCK_BYTES} of uninitialized memory. */
+    public long allocateBlock() {
+        if (freeBlocks.isEmpty()) {
+            long page = allocate(HUGE_PAGE_BYTES);
+            for (long offset = HUGE_PAGE_BYTES - BLOCK_BYTES; offset >= 0; offset -= BLOCK_BYTES) {
+                freeBlocks.add(page + offset);
+            }
+        }
+        return freeBlocks.popLong();
+    }
+
+    public void freeBlock(long address) {
+        freeBlocks.add(address);
+    }
+
+    /** Reserves a region. A cold one is rarely read, and spills long before the budget is exhausted. */
+    public Region reserveRegion(long capacityBytes, boolean isCold) {
+        Region region = new Region(budget, capacityBytes, isCold);
+        regions.add(region);
+        return region;
+    }
+
+    public void freeRegion(Region region) {
+        if (regions.remove(region)) {
+            region.unmap();
+        }
+    }
+
+    @Override
+    public void close() {
+        sizeByAddress.long2LongEntrySet().forEach(entry -> release(entry.getLongKey(), entry.getLongValue()));
+        sizeByAddress.clear();
+        regions.forEach(Region::unmap);
+        regions.clear();
+        freeBlocks.clear();
+    }
+
+    private void release(long address, long sizeBytes) {
+        if (isMapped(sizeBytes)) {
+            Libc.unmap(address, sizeBytes);
+        } else {
+            Libc.free(address);
+        }
+        budget.addResidentBytes(-sizeBytes);
+    }
+
+    private static boolean isMapped(long sizeBytes) {
+        return sizeBytes % HUGE_PAGE_BYTES == 0;
+    }
+}

@@ -1,0 +1,135 @@
+package dev.lockstep.state.memory;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The C library's memory calls, which Java has no equivalent of: lazy mappings, huge pages and read-ahead. */
+final class Libc {
+    static final long HUGE_PAGE_BYTES = 2L << 20;
+    static final int PAGE_BYTES = 4096;
+
+    private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+    private static final int PROT_READ_WRITE = 0x3;
+    private static final int MAP_SHARED_FIXED = 0x1 | 0x10;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x2 | (IS_LINUX ? 0x20 | 0x4000 : 0x1000);
+    private static final long MAP_FAILED = -1;
+    private static final int MADV_RANDOM = 1;
+    private static final int MADV_WILLNEED = 3;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int O_RDWR = 2;
+
+    private static final MethodHandle CALLOC = link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+    private static final MethodHandle MMAP = link(
+            "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle MADVISE =
+            link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
+
+    private Libc() {}
+
+    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+
+    /** Allocates zeroed memory from the C heap. */
+    static long allocateZeroed(long sizeBytes) {
+        long address = call(() -> (long) CALLOC.invokeExact(1L, sizeBytes));
+        if (address == 0) {
+            throw new OutOfMemoryError("calloc failed for sizeBytes=" + sizeBytes);
+        }
+        return address;
+    }
+
+    static void free(long address) {
+        call(() -> {
+            FREE.invokeExact(address);
+            return 0;
+        });
+    }
+
+    /** Maps zeroed memory at a huge page boundary. A page becomes resident when it is first touched. */
+    static long mapHugePages(long sizeBytes) {
+        long start = map(0, sizeBytes + HUGE_PAGE_BYTES, MAP_PRIVATE_ANONYMOUS, -1, 0);
+        long address = Math.ceilDiv(start, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+        if (address > start) {
+            unmap(start, address - start);
+        }
+        unmap(address + sizeBytes, start + HUGE_PAGE_BYTES - address);
+        if (IS_LINUX) {
+            advise(address, sizeBytes, MADV_HUGEPAGE);
+        }
+        return address;
+    }
+
+    /** Replaces the mapping at {@code address} by a range of a file, with the kernel's read-ahead turned off. */
+    static void mapFile(long address, long sizeBytes, int fileDescriptor, long fileOffset) {
+        map(address, sizeBytes, MAP_SHARED_FIXED, fileDescriptor, fileOffset);
+        advise(address, sizeBytes, MADV_RANDOM);
+    }
+
+    /** Starts reading the file-backed pages of a range, and returns without waiting for the disk. */
+    static void startRead(long address, long sizeBytes) {
+        long pageAddress = address & -PAGE_BYTES;
+        advise(pageAddress, address + sizeBytes - pageAddress, MADV_WILLNEED);
+    }
+
+    static void unmap(long address, long sizeBytes) {
+        call(() -> {
+            MUNMAP.invokeExact(address, sizeBytes);
+            return 0;
+        });
+    }
+
+    /** Opens an existing file for reading and writing; returns a negative number on failure. */
+    static int openFile(Path path) {
+        try (Arena arena = Arena.ofConfined()) {
+            return (int) call(() -> (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDWR));
+        }
+    }
+
+    static void closeFile(int fileDescriptor) {
+        call(() -> {
+            CLOSE.invokeExact(fileDescriptor);
+            return 0;
+        });
+    }
+
+    private static long map(long address, long sizeBytes, int flags, int fileDescriptor, long fileOffset) {
+        long result = call(
+                () -> (long) MMAP.invokeExact(address, sizeBytes, PROT_READ_WRITE, flags, fileDescriptor, fileOffset));
+        if (result == MAP_FAILED) {
+            throw new OutOfMemoryError("mmap failed for sizeBytes=" + sizeBytes);
+        }
+        return result;
+    }
+
+    private static void advise(long address, long sizeBytes, int advice) {
+        call(() -> {
+            MADVISE.invokeExact(address, sizeBytes, advice);
+            return 0;
+        });
+    }
+
+    private static long call(NativeCall call) {
+        try {
+            return call.invoke();
+        } catch (Throwable cause) {
+            throw new LinkageError("native call failed", cause);
+        }
+    }
+
+    private interface NativeCall {
+        long invoke() throws Throwable;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.lockstep.state.memory;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limit on one node's native state memory, shared by its shards. Rows allocated beyond it are backed by a file,
+ * whose pages the kernel caches and evicts. Hash indexes and undo logs count towards the limit but never spill.
+ * Thread-safe.
+ */
+public final class MemoryBudget implements AutoCloseable {
+    /** Cold data may take one part in this many of the limit, so that history never displaces keyed rows. */
+    private static final int COLD_DIVISOR = 16;
+
+    private final long limitBytes;
+    private final @Nullable SpillFile spillFile;
+    private final AtomicLong residentBytes = new AtomicLong();
+    private final AtomicLong residentColdBytes = new AtomicLong();
+    private final AtomicLong spilledBytes = new AtomicLong();
+
+    private MemoryBudget(long limitBytes, @Nullable SpillFile spillFile) {
+        this.limitBytes = limitBytes;
+        this.spillFile = spillFile;
+    }
+
+    /** Returns a budget that keeps everything in memory and needs no {@link #close}. */
+    public static MemoryBudget createUnlimited() {
+        return new MemoryBudget(Long.MAX_VALUE, null);
+    }
+
+    /** Returns a budget that spills to a temporary file in {@code spillDirectory} beyond {@code limitBytes}. */
+    public static MemoryBudget create(long limitBytes, Path spillDirectory) {
+        return new MemoryBudget(limitBytes, new SpillFile(spillDirectory));
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    /** Returns the bytes of state that are held in memory, page cache aside. */
+    public long getResidentBytes() {
+        return residentBytes.get();
+    }
+
+    /** Returns the bytes of state that are backed by the spill file. */
+    public long getSpilledBytes() {
+        return spilledBytes.get();
+    }
+
+    void addResidentBytes(long deltaBytes) {
+        residentBytes.addAndGet(deltaBytes);
+    }
+
+    /** Accounts for the unused huge page at {@code address}; returns its spill file offset, or -1 if in memory. */
+    long commitExtent(long address, boolean isCold) {
+        boolean isExhausted = residentBytes.get() + Libc.HUGE_PAGE_BYTES > limitBytes
+                || (isCold && residentColdBytes.get() >= limitBytes / COLD_DIVISOR);
+        if (spillFile != null && isExhausted) {
+            long offset = spillFile.mapExtent(address);
+            spilledBytes.addAndGet(Libc.HUGE_PAGE_BYTES);
+            return offset;
+        }
+        addResidentExtents(1, isCold);
+        return -1;
+    }
+
+    /** Reverses {@link #commitExtent} after the page is unmapped. */
+    void releaseExtent(long fileOffset, boolean isCold) {
+        if (spillFile != null && fileOffset >= 0) {
+            spillFile.freeExtent(fileOffset);
+            spilledBytes.addAndGet(-Libc.HUGE_PAGE_BYTES);
+        } else {
+            addResidentExtents(-1, isCold);
+        }
+    }
+
+    private void addResidentExtents(int extentCount, boolean isCold) {
+        residentBytes.addAndGet(extentCount * Libc.HUGE_PAGE_BYTES);
+        if (isCold) {
+            residentColdBytes.addAndGet(extentCount * Libc.HUGE_PAGE_BYTES);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (spillFile != null) {
+            spillFile.close();
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.lockstep.state.memory;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * An unlinked temporary file, divided into extents of one huge page, that backs the memory beyond a budget. It holds
+ * nothing durable: checkpoints do. Thread-safe.
+ */
+final class SpillFile implements AutoCloseable {
+    /** Writes of one page keep the page cache's unit of eviction and write-back at one page. */
+    private static final int WRITE_BYTES = 4096;
+
+    private final FileChannel channel;
+    private final int fileDescriptor;
+    private final LongArrayList freeOffsets = new LongArrayList();
+    private long sizeBytes;
+
+    SpillFile(Path directory) {
+        try {
+            Path path = Files.createTempFile(Files.createDirectories(directory), "state-", ".spill");
+            channel = FileChannel.open(path, StandardOpenOption.WRITE);
+            fileDescriptor = Libc.openFile(path);
+            Files.delete(path);
+            if (fileDescriptor < 0) {
+                throw new IOException("open failed for path=" + path);
+            }
+        } catch (IOException cause) {
+            throw new UncheckedIOException("cannot create a spill file in directory=" + directory, cause);
+        }
+    }
+
+    /** Backs the huge page at {@code address} with a zeroed extent, and returns the extent's offset. */
+    long mapExtent(long address) {
+        long offset = takeOffset();
+        writeZeros(offset);
+        Libc.mapFile(address, Libc.HUGE_PAGE_BYTES, fileDescriptor, offset);
+        return offset;
+    }
+
+    synchronized void freeExtent(long offset) {
+        freeOffsets.add(offset);
+    }
+
+    private synchronized long takeOffset() {
+        if (!freeOffsets.isEmpty()) {
+            return freeOffsets.popLong();
+        }
+        sizeBytes += Libc.HUGE_PAGE_BYTES;
+        return sizeBytes - Libc.HUGE_PAGE_BYTES;
+    }
+
+    /** Allocates the disk blocks, so that a full disk is an exception here rather than a signal at a later store. */
+    private void writeZeros(long offset) {
+        ByteBuffer zeros = ByteBuffer.allocate(WRITE_BYTES);
+        try {
+            long end = offset + Libc.HUGE_PAGE_BYTES;
+            for (long position = offset; position < end; ) {
+                position += channel.write(zeros.clear().limit((int) Math.min(WRITE_BYTES, end - position)), position);
+            }
+        } catch (IOException cause) {
+            freeExtent(offset);
+            throw new UncheckedIOException("cannot extend the spill file at offset=" + offset, cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        Libc.closeFile(fileDescriptor);
+        try {
+            channel.close();
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    }
+}
