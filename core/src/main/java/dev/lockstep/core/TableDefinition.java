@@ -9,6 +9,17 @@ import java.util.List;
  * @param primaryKey column indexes; empty for a multiset table
  */
 public record TableDefinition(int id, String name, List<Column> columns, List<Integer> primaryKey) {
+    /** The read-only system table that gets a row for each update of an absent key, at the update's timestamp. */
+    public static final TableDefinition MISSED_UPDATES = new TableDefinition(
+            0,
+            "lockstep.missed_updates",
+            List.of(
+                    new Column("commit_timestamp", DataType.BIGINT, false),
+                    new Column("table_name", DataType.TEXT, false),
+                    new Column("key", DataType.TEXT, false),
+                    new Column("change", DataType.TEXT, false)),
+            List.of());
+
     public TableDefinition {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
