@@ -1,0 +1,81 @@
+package dev.lockstep.expression;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.expression.Expression.And;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expression.Coalesce;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Failure;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Now;
+import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.text.TextOutput;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** Prints expressions in SQL syntax, for plans and messages. */
+public final class ExpressionFormatter {
+    private final IntFunction<String> columnNames;
+
+    private ExpressionFormatter(IntFunction<String> columnNames) {
+        this.columnNames = columnNames;
+    }
+
+    /** Prints column {@code i} as {@code #i}. */
+    public static String format(Expression expression) {
+        return format(expression, index -> "#" + index);
+    }
+
+    public static String format(Expression expression, IntFunction<String> columnNames) {
+        return new ExpressionFormatter(columnNames).formatNode(expression);
+    }
+
+    private String formatNode(Expression expression) {
+        return switch (expression) {
+            case ColumnReference column -> columnNames.apply(column.index());
+            case Literal literal -> formatLiteral(literal);
+            case Parameter parameter -> "$" + (parameter.index() + 1);
+            case Now _ -> "now()";
+            case Failure failure -> "error('" + failure.code().getWireName() + "')";
+            case Call call -> formatCall(call);
+            case Cast cast -> formatNode(cast.operand()) + "::" + cast.type();
+            case Case conditional -> formatCase(conditional);
+            case Coalesce coalesce -> "coalesce" + formatList(coalesce.operands(), ", ");
+            case And and -> formatList(and.operands(), " AND ");
+            case Or or -> formatList(or.operands(), " OR ");
+        };
+    }
+
+    private String formatCall(Call call) {
+        String name = call.function().getDisplayName();
+        return call.function().isOperator() && call.arguments().size() == 2
+                ? formatList(call.arguments(), " " + name + " ")
+                : name + formatList(call.arguments(), ", ");
+    }
+
+    private String formatCase(Case conditional) {
+        return conditional.branches().stream()
+                .map(branch -> " WHEN " + formatNode(branch.condition()) + " THEN " + formatNode(branch.result()))
+                .collect(Collectors.joining("", "CASE", " ELSE " + formatNode(conditional.otherwise()) + " END"));
+    }
+
+    private String formatList(List<Expression> operands, String separator) {
+        return operands.stream().map(this::formatNode).collect(Collectors.joining(separator, "(", ")"));
+    }
+
+    private static String formatLiteral(Literal literal) {
+        Object value = literal.value();
+        if (value == null || value instanceof Boolean) {
+            return Ascii.toUpperCase(String.valueOf(value));
+        }
+        ValuePool pool = new ValuePool();
+        String text = TextOutput.format(Values.toWord(value, literal.type(), pool), literal.type(), pool);
+        return value instanceof Number ? text : "'" + text.replace("'", "''") + "'";
+    }
+}

@@ -1,0 +1,225 @@
+package dev.lockstep.expression.binding;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.Coalesce;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Now;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.function.Overload;
+import dev.lockstep.expression.value.WordComparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Builds well-typed calls: it resolves overloads, converts the arguments, derives the result type and folds constants.
+ * A mistake in the SQL throws a {@link LockstepException}.
+ */
+public final class Calls {
+    private static final Literal EMPTY_TEXT = new Literal("", DataType.TEXT);
+
+    private Calls() {}
+
+    /** Binds a scalar function by its lower-case name, including coalesce, nullif, concat and now. */
+    public static Expression bindFunction(String name, List<Expression> arguments) {
+        int count = arguments.size();
+        return switch (name) {
+            case String _ when name.equals("coalesce") && count > 0 -> bindCoalesce(arguments);
+            case String _ when name.equals("nullif") && count == 2 -> bindNullIf(arguments);
+            case String _ when name.equals("concat") && count > 0 -> bindConcat(arguments, EMPTY_TEXT);
+            case String _ when name.equals("concat_ws") && count > 1 -> bindConcatWithSeparator(arguments);
+            case String _
+            when name.equals("date") && count == 1 ->
+                Coercions.coerce(arguments.getFirst(), DataType.DATE, CoercionContext.EXPLICIT);
+            case String _
+            when count == 0 && Set.of("now", "transaction_timestamp").contains(name) -> new Now();
+            default -> bind(getFunction(name, arguments), arguments);
+        };
+    }
+
+    /** Binds a prefix or binary operator by its symbol. LIKE is {@code ~~} and NOT LIKE is {@code !~~}. */
+    public static Expression bindOperator(String symbol, List<Expression> operands) {
+        if (operands.size() == 1) {
+            return switch (symbol) {
+                case "-" -> bind(ScalarFunction.NEGATE, operands);
+                case "~" -> bind(ScalarFunction.BIT_NOT, operands);
+                case "+" ->
+                    Coercions.convert(
+                            operands.getFirst(),
+                            bind(ScalarFunction.ABS, operands).type());
+                default -> bind(getFunction(symbol, operands), operands);
+            };
+        }
+        return symbol.startsWith("!~")
+                ? bind(ScalarFunction.NOT, bindOperator(symbol.substring(1), operands))
+                : bind(getFunction(symbol, operands), operands);
+    }
+
+    public static Expression bind(ScalarFunction function, Expression... arguments) {
+        return bind(function, List.of(arguments));
+    }
+
+    public static Expression bind(ScalarFunction function, List<Expression> arguments) {
+        Expression call = switch (function) {
+            case NOT -> Expressions.not(Coercions.coerceToBoolean(arguments.getFirst(), "NOT"));
+            case IS_NULL -> Expressions.isNull(Coercions.resolveUnknown(arguments.getFirst()));
+            case NORMALIZE -> normalizeKey(arguments.getFirst());
+            case EQUAL, NOT_EQUAL, IS_NOT_DISTINCT_FROM -> {
+                List<Expression> keys = alignOperands(function, arguments).stream()
+                        .map(Calls::normalizeKey)
+                        .toList();
+                yield new Call(function, keys, DataType.BOOLEAN);
+            }
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+                new Call(function, alignOperands(function, arguments), DataType.BOOLEAN);
+            case GREATEST, LEAST -> bindExtremum(function, arguments);
+            case CONCATENATE -> bindOverload(function, convertConcatenationOperands(arguments));
+            default -> bindOverload(function, arguments);
+        };
+        return ConstantFolder.foldNode(call);
+    }
+
+    /** Binds a searched CASE. A missing ELSE is a NULL literal of unknown type. */
+    public static Expression bindCase(List<When> branches, Expression otherwise) {
+        List<Expression> results = Coercions.unify(
+                Stream.concat(branches.stream().map(When::result), Stream.of(otherwise))
+                        .toList(),
+                "CASE");
+        List<When> bound = IntStream.range(0, branches.size())
+                .mapToObj(index -> new When(
+                        Coercions.coerceToBoolean(branches.get(index).condition(), "CASE/WHEN"), results.get(index)))
+                .toList();
+        return ConstantFolder.foldNode(
+                new Case(bound, results.getLast(), results.getLast().type()));
+    }
+
+    public static Expression bindCoalesce(List<Expression> operands) {
+        List<Expression> unified = Coercions.unify(operands, "COALESCE");
+        return ConstantFolder.foldNode(new Coalesce(unified, unified.getFirst().type()));
+    }
+
+    /** Returns an expression whose words are equal exactly when the values of {@code key} are equal in SQL. */
+    public static Expression normalizeKey(Expression key) {
+        boolean isNormalized = WordComparator.forType(key.type()).isEqualityIdentity()
+                || (key instanceof Call call && call.function() == ScalarFunction.NORMALIZE);
+        return isNormalized
+                ? key
+                : ConstantFolder.foldNode(new Call(ScalarFunction.NORMALIZE, List.of(key), key.type()));
+    }
+
+    /** Returns the type of {@code sum} over values of {@code type}. */
+    public static DataType getSumType(DataType type) {
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER -> DataType.BIGINT;
+            case BIGINT -> DataType.numericWithScale(0);
+            case NUMERIC -> DataType.numericWithScale(type.scale());
+            case DOUBLE, INTERVAL -> type;
+            default -> throw OverloadResolver.createUndefinedError("sum", List.of(type));
+        };
+    }
+
+    /** Binds {@code avg} from its sum, which is NULL for no values, and its count of values. */
+    public static Expression bindAverage(Expression sum, Expression count) {
+        Expression dividend = sum.type().isInteger() ? Coercions.coerceToKind(sum, TypeKind.NUMERIC) : sum;
+        return bind(ScalarFunction.DIVIDE, dividend, count);
+    }
+
+    private static ScalarFunction getFunction(String name, List<Expression> arguments) {
+        return ScalarFunction.findBySqlName(name)
+                .orElseThrow(() -> OverloadResolver.createUndefinedError(name, Coercions.getTypes(arguments)));
+    }
+
+    private static Expression bindOverload(ScalarFunction function, List<Expression> arguments) {
+        Overload overload = OverloadResolver.resolveOverload(function, Coercions.getTypes(arguments));
+        List<Expression> converted = IntStream.range(0, arguments.size())
+                .mapToObj(index -> Coercions.coerceToKind(
+                        arguments.get(index), overload.parameters().get(index)))
+                .toList();
+        DataType type = overload.result() == TypeKind.NUMERIC
+                ? NumericScales.deriveResultType(function, converted)
+                : DataType.of(overload.result());
+        return new Call(function, converted, type);
+    }
+
+    /** Gives both operands of a comparison one encoding. It adds no cast that would leave the words unchanged. */
+    private static List<Expression> alignOperands(ScalarFunction function, List<Expression> operands) {
+        List<DataType> types = Coercions.getTypes(operands);
+        if (types.size() != 2 || !Coercions.haveCommonType(types.getFirst(), types.getLast())) {
+            throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
+        }
+        List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
+        DataType common = Coercions.findCommonType(Coercions.getTypes(resolved), function.getDisplayName());
+        return resolved.stream()
+                .map(operand -> !(operand instanceof Literal) && hasSameEncoding(operand.type(), common)
+                        ? operand
+                        : Coercions.convert(operand, common))
+                .toList();
+    }
+
+    private static boolean hasSameEncoding(DataType type, DataType common) {
+        if (type.isFixedPoint()) {
+            return common.isFixedPoint() && Math.max(0, type.scale()) == Math.max(0, common.scale());
+        }
+        return type.isText();
+    }
+
+    private static Expression bindExtremum(ScalarFunction function, List<Expression> operands) {
+        return Coercions.unify(operands, function.name()).stream()
+                .reduce((left, right) -> ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type())))
+                .orElseThrow(() -> OverloadResolver.createUndefinedError(function.getDisplayName(), List.of()));
+    }
+
+    /** The result has the type of the first operand after conversion for {@code =}, which never changes its scale. */
+    private static Expression bindNullIf(List<Expression> operands) {
+        Expression isEqual = bind(ScalarFunction.EQUAL, operands);
+        DataType common = Coercions.findCommonType(Coercions.getTypes(operands), "NULLIF");
+        Expression first = operands.getFirst();
+        boolean hasCrossTypeOperator = (first.type().isInteger() && common.isInteger())
+                || TypeCategory.forKind(first.type().kind()) == TypeCategory.DATE_TIME;
+        Expression result = hasCrossTypeOperator ? first : Coercions.coerceToKind(first, common.kind());
+        return bindCase(List.of(new When(isEqual, new Literal(null, result.type()))), result);
+    }
+
+    /** {@code ||} converts one operand to text if the other is text. */
+    private static List<Expression> convertConcatenationOperands(List<Expression> operands) {
+        return operands.stream().anyMatch(operand -> operand.type().isText())
+                ? operands.stream()
+                        .map(operand -> Coercions.coerceToKind(operand, TypeKind.TEXT))
+                        .toList()
+                : operands;
+    }
+
+    /** Concatenates the operands that are not NULL, each after {@code prefix}. */
+    private static Expression bindConcat(List<Expression> operands, Expression prefix) {
+        Expression result = EMPTY_TEXT;
+        for (Expression operand : operands) {
+            Expression text = Coercions.coerceToKind(operand, TypeKind.TEXT);
+            if (operand.type().kind() == TypeKind.BOOLEAN) {
+                text = bind(ScalarFunction.LEFT, text, new Literal(1, DataType.INTEGER));
+            }
+            Expression item = bindCoalesce(List.of(concatenate(prefix, text), EMPTY_TEXT));
+            result = concatenate(result, item);
+        }
+        return result;
+    }
+
+    private static Expression bindConcatWithSeparator(List<Expression> arguments) {
+        Expression separator = Coercions.coerce(arguments.getFirst(), DataType.TEXT, CoercionContext.IMPLICIT);
+        Expression start =
+                bind(ScalarFunction.ADD, bind(ScalarFunction.LENGTH, separator), new Literal(1, DataType.INTEGER));
+        return bind(ScalarFunction.SUBSTRING, bindConcat(arguments.subList(1, arguments.size()), separator), start);
+    }
+
+    private static Expression concatenate(Expression left, Expression right) {
+        return left.equals(EMPTY_TEXT) ? right : bind(ScalarFunction.CONCATENATE, left, right);
+    }
+}

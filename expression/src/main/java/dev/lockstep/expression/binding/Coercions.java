@@ -1,0 +1,176 @@
+package dev.lockstep.expression.binding;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.text.TextInput;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+
+/** PostgreSQL's rules for conversions and common types, extended by static numeric scales. */
+public final class Coercions {
+    private Coercions() {}
+
+    /**
+     * Converts {@code operand} to {@code target}. Constants are converted at once, and a parameter of unknown type
+     * takes the target type. The result has exactly that type, except that an explicit cast to bare {@code numeric}
+     * keeps a static scale.
+     *
+     * @throws LockstepException if the context forbids the conversion, or a quoted literal is invalid for the type
+     */
+    public static Expression coerce(Expression operand, DataType target, CoercionContext context) {
+        DataType source = operand.type();
+        if (source.equals(target)) {
+            return operand;
+        }
+        if (!canCoerce(source, target, context)) {
+            throw LockstepException.format(ErrorCode.DATATYPE_MISMATCH, "cannot cast type %s to %s", source, target);
+        }
+        if (context == CoercionContext.EXPLICIT && target.equals(DataType.NUMERIC)) {
+            return coerceToKind(operand, TypeKind.NUMERIC);
+        }
+        if (context == CoercionContext.EXPLICIT && target.isText() && target.precision() != DataType.UNSPECIFIED) {
+            Expression length = new Literal(target.precision(), DataType.INTEGER);
+            return convert(Calls.bind(ScalarFunction.LEFT, convert(operand, DataType.TEXT), length), target);
+        }
+        return convert(operand, target);
+    }
+
+    public static boolean canCoerce(DataType source, DataType target, CoercionContext context) {
+        TypeKind sourceKind = source.kind();
+        TypeKind targetKind = target.kind();
+        boolean isImplicit = sourceKind == TypeKind.UNKNOWN
+                || (source.isText() && target.isText())
+                || TypeCategory.isWidening(sourceKind, targetKind);
+        boolean isAssignable =
+                isImplicit || target.isText() || TypeCategory.forKind(sourceKind) == TypeCategory.forKind(targetKind);
+        return switch (context) {
+            case IMPLICIT -> isImplicit;
+            case ASSIGNMENT -> isAssignable;
+            case EXPLICIT ->
+                isAssignable
+                        || source.isText()
+                        || EnumSet.of(sourceKind, targetKind).equals(EnumSet.of(TypeKind.BOOLEAN, TypeKind.INTEGER));
+        };
+    }
+
+    /** Converts the operand of {@code construct}, such as WHERE or AND, to boolean. */
+    public static Expression coerceToBoolean(Expression operand, String construct) {
+        if (!canCoerce(operand.type(), DataType.BOOLEAN, CoercionContext.IMPLICIT)) {
+            throw LockstepException.format(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "argument of %s must be type boolean, not type %s",
+                    construct,
+                    operand.type());
+        }
+        return convert(operand, DataType.BOOLEAN);
+    }
+
+    /** Gives an operand of unknown type the type text, as in a select list. */
+    public static Expression resolveUnknown(Expression operand) {
+        return operand.type().kind() == TypeKind.UNKNOWN ? convert(operand, DataType.TEXT) : operand;
+    }
+
+    /**
+     * Returns the type to which all {@code types} convert implicitly; text if all are unknown. Numerics take the
+     * largest static scale.
+     *
+     * @param construct names the construct, such as UNION, in the error message
+     */
+    public static DataType findCommonType(List<DataType> types, String construct) {
+        DataType common = DataType.UNKNOWN;
+        for (DataType type : types) {
+            if (!haveCommonType(common, type)) {
+                throw LockstepException.format(
+                        ErrorCode.DATATYPE_MISMATCH, "%s types %s and %s cannot be matched", construct, common, type);
+            }
+            common = mergeTypes(common, type);
+        }
+        return common.kind() == TypeKind.UNKNOWN ? DataType.TEXT : common;
+    }
+
+    /** Converts all operands to their common type. Unlike {@link #findCommonType}, it sees the scale of '1.25'. */
+    public static List<Expression> unify(List<? extends Expression> operands, String construct) {
+        List<Expression> resolved = resolveUnknownOperands(operands, construct);
+        DataType common = findCommonType(getTypes(resolved), construct);
+        return resolved.stream().map(operand -> convert(operand, common)).toList();
+    }
+
+    static boolean haveCommonType(DataType left, DataType right) {
+        return canCoerce(left, right, CoercionContext.IMPLICIT) || canCoerce(right, left, CoercionContext.IMPLICIT);
+    }
+
+    /** Gives each operand of unknown type the kind of the common type. A NULL takes the common type itself. */
+    static List<Expression> resolveUnknownOperands(List<? extends Expression> operands, String construct) {
+        DataType common = findCommonType(getTypes(operands), construct);
+        List<Expression> resolved = new ArrayList<>();
+        for (Expression operand : operands) {
+            if (operand instanceof Literal literal && literal.value() == null && !common.isText()) {
+                resolved.add(new Literal(null, common));
+            } else {
+                resolved.add(
+                        operand.type().kind() == TypeKind.UNKNOWN ? coerceToKind(operand, common.kind()) : operand);
+            }
+        }
+        return resolved;
+    }
+
+    /** Converts to a type of {@code kind} without modifiers, but keeps or derives a static scale. */
+    static Expression coerceToKind(Expression operand, TypeKind kind) {
+        DataType source = operand.type();
+        if (source.kind() == kind || (kind == TypeKind.TEXT && source.kind() == TypeKind.VARCHAR)) {
+            return operand;
+        }
+        if (kind != TypeKind.NUMERIC) {
+            return convert(operand, DataType.of(kind));
+        }
+        Expression converted = convert(operand, source.isInteger() ? DataType.numericWithScale(0) : DataType.NUMERIC);
+        return converted instanceof Literal(BigDecimal value, DataType _)
+                ? new Literal(value, DataType.numericWithScale(value.scale()))
+                : converted;
+    }
+
+    static List<DataType> getTypes(List<? extends Expression> operands) {
+        return operands.stream().map(Expression::type).toList();
+    }
+
+    /** Converts without checking a context. */
+    static Expression convert(Expression operand, DataType target) {
+        if (operand.type().equals(target)) {
+            return operand;
+        }
+        if (operand instanceof Parameter parameter && operand.type().kind() == TypeKind.UNKNOWN) {
+            return convert(new Parameter(parameter.index(), DataType.of(target.kind())), target);
+        }
+        if (operand instanceof Literal(String text, DataType source) && source.kind() == TypeKind.UNKNOWN) {
+            ValuePool pool = new ValuePool();
+            return new Literal(Values.toObject(TextInput.parse(text, target, pool), target, pool), target);
+        }
+        return ConstantFolder.foldNode(new Cast(operand, target));
+    }
+
+    private static DataType mergeTypes(DataType left, DataType right) {
+        if (left.equals(right) || right.kind() == TypeKind.UNKNOWN) {
+            return left;
+        }
+        if (left.kind() == TypeKind.UNKNOWN) {
+            return right;
+        }
+        TypeKind kind = TypeCategory.isWidening(left.kind(), right.kind()) ? right.kind() : left.kind();
+        if (kind == TypeKind.NUMERIC && left.isFixedPoint() && right.isFixedPoint()) {
+            return DataType.numericWithScale(Math.max(left.scale(), right.scale()));
+        }
+        return DataType.of(kind);
+    }
+}

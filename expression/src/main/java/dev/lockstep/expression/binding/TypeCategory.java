@@ -1,0 +1,40 @@
+package dev.lockstep.expression.binding;
+
+import com.google.common.collect.ImmutableList;
+import dev.lockstep.core.TypeKind;
+import java.util.List;
+
+/** PostgreSQL's type categories. Each lists its types so that one converts implicitly to all later ones. */
+enum TypeCategory {
+    BOOLEAN(TypeKind.BOOLEAN),
+    NUMBER(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.DOUBLE),
+    STRING(TypeKind.UNKNOWN, TypeKind.VARCHAR, TypeKind.TEXT),
+    DATE_TIME(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
+    INTERVAL(TypeKind.INTERVAL),
+    UUID(TypeKind.UUID);
+
+    private final ImmutableList<TypeKind> kinds;
+
+    TypeCategory(TypeKind... kinds) {
+        this.kinds = ImmutableList.copyOf(kinds);
+    }
+
+    static TypeCategory forKind(TypeKind kind) {
+        for (TypeCategory category : values()) {
+            if (category.kinds.contains(kind)) {
+                return category;
+            }
+        }
+        throw new IllegalArgumentException("no category for kind=" + kind);
+    }
+
+    static boolean isPreferred(TypeKind kind) {
+        return forKind(kind).kinds.getLast() == kind;
+    }
+
+    /** Returns whether {@code target} is {@code source} or a later type of the same category. */
+    static boolean isWidening(TypeKind source, TypeKind target) {
+        List<TypeKind> kinds = forKind(source).kinds;
+        return kinds.indexOf(target) >= kinds.indexOf(source);
+    }
+}

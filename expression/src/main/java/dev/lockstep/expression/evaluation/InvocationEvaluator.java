@@ -1,0 +1,63 @@
+package dev.lockstep.expression.evaluation;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.function.Invocation;
+import dev.lockstep.expression.function.Representation;
+import java.util.Arrays;
+
+/** Calls an {@link Invocation}'s method reflectively. */
+final class InvocationEvaluator implements Evaluator {
+    private final Invocation invocation;
+    private final Evaluator[] operands;
+    private final ValuePool pool;
+    private final Representation[] operandRepresentations;
+    private final Representation resultRepresentation;
+
+    /** The decoded operands, which each call overwrites, then the constants and the pool. */
+    private final Object[] arguments;
+
+    InvocationEvaluator(Invocation invocation, Evaluator[] operands, ValuePool pool) {
+        this.invocation = invocation;
+        this.operands = operands;
+        this.pool = pool;
+        operandRepresentations = new Representation[operands.length];
+        Arrays.setAll(operandRepresentations, invocation::getOperandRepresentation);
+        resultRepresentation = invocation.getResultRepresentation();
+        arguments = new Object[invocation.method().getParameterCount()];
+        Arrays.fill(arguments, pool);
+        for (int index = 0; index < invocation.constants().size(); index++) {
+            arguments[operands.length + index] = invocation.constants().get(index);
+        }
+    }
+
+    @Override
+    public long evaluate(long[] row) {
+        boolean hasNullOperand = false;
+        for (int index = 0; index < operands.length; index++) {
+            long word = operands[index].evaluate(row);
+            if (!invocation.strict() || !Words.isNullOrError(word)) {
+                DataType type = invocation.operands().get(index).type();
+                arguments[index] = operandRepresentations[index].decode(word, type, pool);
+            } else if (word == Words.NULL) {
+                hasNullOperand = true;
+            } else {
+                return word;
+            }
+        }
+        return hasNullOperand ? Words.NULL : invokeMethod();
+    }
+
+    private long invokeMethod() {
+        try {
+            return resultRepresentation.encode(invocation.method().invoke(null, arguments), invocation.type(), pool);
+        } catch (ReflectiveOperationException exception) {
+            if (exception.getCause() instanceof LockstepException failure) {
+                return Words.fromError(failure.getCode());
+            }
+            throw new LinkageError("cannot invoke method=" + invocation.method(), exception);
+        }
+    }
+}

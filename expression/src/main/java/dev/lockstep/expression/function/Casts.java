@@ -1,0 +1,82 @@
+package dev.lockstep.expression.function;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.IntegerWords;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.expression.value.DateTimes;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** The conversions that {@link CastLowering} selects. */
+public final class Casts {
+    /** PostgreSQL keeps the digits of a double that are always exact. */
+    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+    private Casts() {}
+
+    public static long keepWord(long word) {
+        return word;
+    }
+
+    /** Decoding the operand and encoding the result do the conversion. */
+    public static BigDecimal keepDecimal(BigDecimal value) {
+        return value;
+    }
+
+    public static long parseText(long text, DataType target, ValuePool pool) {
+        byte[] bytes = TextWords.toUtf8(text, pool);
+        return TextInput.parse(bytes, 0, bytes.length, target, pool);
+    }
+
+    public static String formatText(long word, DataType source, ValuePool pool) {
+        return source.kind() == TypeKind.BOOLEAN
+                ? Boolean.toString(word == Words.TRUE)
+                : TextOutput.format(word, source, pool);
+    }
+
+    public static long checkLength(long text, int maxLength, ValuePool pool) {
+        return TextInput.checkLength(text, maxLength, pool);
+    }
+
+    public static boolean convertIntegerToBoolean(long value) {
+        return value != 0;
+    }
+
+    public static double convertDecimalToDouble(BigDecimal value) {
+        double result = value.doubleValue();
+        if (Double.isInfinite(result) || (result == 0 && value.signum() != 0)) {
+            throw DoubleFunctions.createRangeError();
+        }
+        return result;
+    }
+
+    public static BigDecimal convertDoubleToDecimal(double value) {
+        if (!Double.isFinite(value)) {
+            throw LockstepException.format(ErrorCode.FEATURE_NOT_SUPPORTED, "cannot convert %s to numeric", value);
+        }
+        return new BigDecimal(value, DOUBLE_DIGITS).stripTrailingZeros();
+    }
+
+    public static long convertWholeDoubleToInteger(double value, int bitCount, ValuePool pool) {
+        double limit = Math.scalb(1.0, bitCount - 1);
+        return value >= -limit && value < limit
+                ? IntegerWords.fromLong((long) value, pool)
+                : Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE);
+    }
+
+    public static long convertTimestampToDate(long epochMicros) {
+        return DateTimes.getEpochDay(epochMicros);
+    }
+
+    public static long convertDateToTimestamp(long epochDay) {
+        return DateTimes.toTimestamp(epochDay, 0);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.lockstep.expression.function;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.value.TemporalField;
+import dev.lockstep.expression.value.WordComparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Selects the method for a call or cast: a specialization where types or constants allow one, else the overload. */
+public final class Lowering {
+    private Lowering() {}
+
+    public static Invocation lowerCall(Call call) {
+        return switch (call.function()) {
+            case NOT -> invokeLogic("not", call);
+            case IS_NULL -> invokeLogic("isNull", call).asNonStrict();
+            case EQUAL -> invokeLogic("isEqual", call);
+            case NOT_EQUAL -> invokeLogic("isNotEqual", call);
+            case IS_NOT_DISTINCT_FROM -> invokeLogic("isNotDistinct", call).asNonStrict();
+            case LESS -> invokeComparator("isLess", call);
+            case LESS_OR_EQUAL -> invokeComparator("isLessOrEqual", call);
+            case GREATER -> invokeComparator("isGreater", call);
+            case GREATER_OR_EQUAL -> invokeComparator("isGreaterOrEqual", call);
+            case GREATEST -> invokeComparator("selectGreatest", call).asNonStrict();
+            case LEAST -> invokeComparator("selectLeast", call).asNonStrict();
+            case NORMALIZE -> invokeComparator("normalize", call);
+            case DATE_TRUNC -> lowerFixedLengthTruncation(call).orElseGet(() -> invokeOverload(call));
+            default -> FixedPointLowering.lowerCall(call).orElseGet(() -> invokeOverload(call));
+        };
+    }
+
+    public static Invocation lowerCast(Cast cast) {
+        return CastLowering.lowerCast(cast.operand(), cast.type());
+    }
+
+    private static Invocation invokeLogic(String methodName, Call call) {
+        return Invocation.create(Logic.class, methodName, call.type(), call.arguments());
+    }
+
+    private static Invocation invokeComparator(String methodName, Call call) {
+        WordComparator comparator =
+                WordComparator.forType(call.arguments().getFirst().type());
+        return Invocation.create(Logic.class, methodName, call.type(), call.arguments(), comparator);
+    }
+
+    private static Invocation invokeOverload(Call call) {
+        Overload overload = FunctionRegistry.getOverload(call);
+        return new Invocation(overload.method(), call.arguments(), List.of(), call.type(), true, overload.fallible());
+    }
+
+    private static Optional<Invocation> lowerFixedLengthTruncation(Call call) {
+        if (call.arguments().size() != 2
+                || call.type().kind() == TypeKind.INTERVAL
+                || !(call.arguments().getFirst() instanceof Literal(String unitName, DataType _))) {
+            return Optional.empty();
+        }
+        return TemporalField.findByName(unitName)
+                .map(TemporalField::getFixedLengthMicros)
+                .filter(lengthMicros -> lengthMicros > 0)
+                .map(lengthMicros -> Invocation.create(
+                        TemporalFieldFunctions.class,
+                        "floorToMultiple",
+                        call.type(),
+                        List.of(call.arguments().getLast()),
+                        lengthMicros));
+    }
+}

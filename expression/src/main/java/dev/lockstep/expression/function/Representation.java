@@ -1,0 +1,96 @@
+package dev.lockstep.expression.function;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.Interval;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import java.math.BigDecimal;
+
+/**
+ * The Java types in which a function's method takes and returns values. The evaluator converts through {@link #decode}
+ * and {@link #encode}; generated code calls the same conversions through the source templates, where {@code $value}
+ * and {@code $type} are placeholders.
+ */
+public enum Representation {
+    WORD(long.class, TypeKind.BIGINT, "$value", "$value"),
+    INTEGER(int.class, TypeKind.INTEGER, "(int) $value", "(long) $value"),
+    BOOLEAN(boolean.class, TypeKind.BOOLEAN, "($value != 0L)", "($value ? 1L : 0L)"),
+    DOUBLE(
+            double.class,
+            TypeKind.DOUBLE,
+            "dev.lockstep.core.Words.toDouble($value)",
+            "dev.lockstep.core.Words.fromDouble($value)"),
+    TEXT(
+            String.class,
+            TypeKind.TEXT,
+            "dev.lockstep.core.TextWords.toString($value, pool)",
+            "dev.lockstep.core.TextWords.fromString($value, pool)"),
+    DECIMAL(
+            BigDecimal.class,
+            TypeKind.NUMERIC,
+            "dev.lockstep.core.Values.toBigDecimal($value, $type, pool)",
+            "dev.lockstep.core.Values.fromBigDecimal($value, $type, pool)"),
+    INTERVAL(
+            Interval.class,
+            TypeKind.INTERVAL,
+            "dev.lockstep.core.Interval.fromWord($value, pool)",
+            "$value.toWord(pool)");
+
+    private final Class<?> javaType;
+    private final TypeKind defaultKind;
+    private final String decodeTemplate;
+    private final String encodeTemplate;
+
+    Representation(Class<?> javaType, TypeKind defaultKind, String decodeTemplate, String encodeTemplate) {
+        this.javaType = javaType;
+        this.defaultKind = defaultKind;
+        this.decodeTemplate = decodeTemplate;
+        this.encodeTemplate = encodeTemplate;
+    }
+
+    public static Representation forJavaType(Class<?> javaType) {
+        for (Representation representation : values()) {
+            if (representation.javaType == javaType) {
+                return representation;
+            }
+        }
+        throw new IllegalArgumentException("no representation for javaType=" + javaType);
+    }
+
+    TypeKind getDefaultKind() {
+        return defaultKind;
+    }
+
+    public String getDecodeTemplate() {
+        return decodeTemplate;
+    }
+
+    public String getEncodeTemplate() {
+        return encodeTemplate;
+    }
+
+    public Object decode(long word, DataType type, ValuePool pool) {
+        return switch (this) {
+            case WORD -> Long.valueOf(word);
+            case INTEGER -> Integer.valueOf((int) word);
+            case BOOLEAN -> Boolean.valueOf(word != Words.FALSE);
+            case DOUBLE, TEXT, DECIMAL, INTERVAL -> requireNonNull(Values.toObject(word, getDecodedType(type), pool));
+        };
+    }
+
+    public long encode(Object value, DataType type, ValuePool pool) {
+        return switch (this) {
+            case WORD, INTEGER -> ((Number) value).longValue();
+            case DECIMAL -> Values.fromBigDecimal((BigDecimal) value, type, pool);
+            case BOOLEAN, DOUBLE, TEXT, INTERVAL -> Values.toWord(value, type, pool);
+        };
+    }
+
+    private static DataType getDecodedType(DataType type) {
+        return type.isInteger() ? DataType.numericWithScale(0) : type;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.lockstep.expression.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * PostgreSQL's text input of every type, which includes the ISO 8601 forms. Results are checked against the type's
+ * range, precision and length. Invalid input throws a {@link LockstepException} that names the value. Plain numbers,
+ * text and ISO dates and timestamps are parsed without allocation.
+ */
+public final class TextInput {
+    private static final Pattern UUID_DIGITS = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+    private static final int MAX_QUOTED_LENGTH = 200;
+
+    private TextInput() {}
+
+    public static long parse(String text, DataType type, ValuePool pool) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return parse(bytes, 0, bytes.length, type, pool);
+    }
+
+    /** Parses UTF-8 bytes. */
+    public static long parse(byte[] bytes, int offset, int length, DataType type, ValuePool pool) {
+        if (type.isText()) {
+            return parseText(bytes, offset, length, type, pool);
+        }
+        long word = switch (type.kind()) {
+            case SMALLINT, INTEGER, BIGINT, NUMERIC -> NumberParser.tryParsePlain(bytes, offset, length, type, pool);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> IsoDateTimeParser.tryParse(bytes, offset, length, type);
+            default -> Words.NULL;
+        };
+        return Words.isNullOrError(word) ? parseGeneral(new String(bytes, offset, length, UTF_8), type, pool) : word;
+    }
+
+    /** Returns the text word if it fits {@code maxLength} characters. Like PostgreSQL, it drops excess spaces. */
+    public static long checkLength(long word, int maxLength, ValuePool pool) {
+        if (TextWords.getByteLength(word, pool) <= maxLength) {
+            return word;
+        }
+        String text = TextWords.toString(word, pool);
+        if (text.codePointCount(0, text.length()) <= maxLength) {
+            return word;
+        }
+        int endIndex = text.offsetByCodePoints(0, maxLength);
+        if (text.chars().skip(endIndex).anyMatch(character -> character != ' ')) {
+            throw LockstepException.format(
+                    ErrorCode.STRING_TOO_LONG,
+                    "value too long for type character varying(%d): %s",
+                    maxLength,
+                    quoteValue(text));
+        }
+        return TextWords.fromString(text.substring(0, endIndex), pool);
+    }
+
+    static LockstepException createSyntaxError(ErrorCode code, DataType type, String text) {
+        return LockstepException.format(
+                code, "invalid input syntax for type %s: %s", type.kind().getSqlName(), quoteValue(text));
+    }
+
+    static String quoteValue(String text) {
+        return '"' + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...").replace("\0", "\\0") + '"';
+    }
+
+    private static long parseGeneral(String text, DataType type, ValuePool pool) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Words.fromBoolean(parseBoolean(text));
+            case DOUBLE -> Words.fromDouble(NumberParser.parseDouble(text));
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, type);
+            case INTERVAL -> IntervalParser.parse(text).toWord(pool);
+            case UUID -> pool.intern(parseUuid(text));
+            default -> NumberParser.parseExact(text, type, pool);
+        };
+    }
+
+    private static long parseText(byte[] bytes, int offset, int length, DataType type, ValuePool pool) {
+        for (int index = offset; index < offset + length; index++) {
+            if (bytes[index] <= 0) {
+                checkEncoding(bytes, offset, length);
+                break;
+            }
+        }
+        long word = TextWords.fromUtf8(bytes, offset, length, pool);
+        return type.precision() == DataType.UNSPECIFIED ? word : checkLength(word, type.precision(), pool);
+    }
+
+    private static void checkEncoding(byte[] bytes, int offset, int length) {
+        if (!Utf8.isWellFormed(bytes, offset, length)
+                || IntStream.range(offset, offset + length).anyMatch(index -> bytes[index] == 0)) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION,
+                    "invalid byte sequence for encoding \"UTF8\": %s",
+                    quoteValue(new String(bytes, offset, length, UTF_8)));
+        }
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (Ascii.toLowerCase(text.strip())) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+            default -> throw createSyntaxError(ErrorCode.INVALID_TEXT_REPRESENTATION, DataType.BOOLEAN, text);
+        };
+    }
+
+    private static byte[] parseUuid(String text) {
+        String digits = text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+        if (!UUID_DIGITS.matcher(digits).matches()) {
+            throw createSyntaxError(ErrorCode.INVALID_TEXT_REPRESENTATION, DataType.UUID, text);
+        }
+        return HexFormat.of().parseHex(digits.replace("-", ""));
+    }
+}

@@ -1,0 +1,92 @@
+package dev.lockstep.expression.value;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The units and fields that {@code extract}, {@code date_trunc} and interval literals name. */
+public enum TemporalField {
+    MICROSECOND("microseconds", "usec", "usecs", "us"),
+    MILLISECOND("milliseconds", "msec", "msecs", "ms"),
+    SECOND("seconds", "sec", "secs", "s"),
+    MINUTE("minutes", "min", "mins", "m"),
+    HOUR("hours", "hr", "hrs", "h"),
+    DAY("days", "d"),
+    WEEK("weeks", "w"),
+    MONTH("months", "mon", "mons"),
+    QUARTER("qtr"),
+    YEAR("years", "yr", "yrs", "y"),
+    DECADE("decades", "dec", "decs"),
+    CENTURY("centuries", "cent", "c"),
+    MILLENNIUM("millennia", "mil", "mils"),
+    DOW,
+    ISODOW,
+    DOY,
+    ISOYEAR,
+    EPOCH;
+
+    private static final Map<String, TemporalField> BY_NAME = indexByName();
+
+    private final ImmutableList<String> aliases;
+
+    TemporalField(String... aliases) {
+        this.aliases = ImmutableList.copyOf(aliases);
+    }
+
+    /** Finds the field with a name or alias in any letter case. */
+    public static Optional<TemporalField> findByName(String name) {
+        return Optional.ofNullable(BY_NAME.get(Ascii.toLowerCase(name)));
+    }
+
+    public static TemporalField getByName(String name) {
+        return findByName(name)
+                .orElseThrow(() -> new LockstepException(
+                        ErrorCode.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized".formatted(name)));
+    }
+
+    /** Returns the constant length of this unit in UTC, or 0 for weeks, calendar units and other fields. */
+    public long getFixedLengthMicros() {
+        return switch (this) {
+            case MICROSECOND -> 1;
+            case MILLISECOND -> DateTimes.MICROS_PER_MILLI;
+            case SECOND -> DateTimes.MICROS_PER_SECOND;
+            case MINUTE -> DateTimes.MICROS_PER_MINUTE;
+            case HOUR -> DateTimes.MICROS_PER_HOUR;
+            case DAY -> DateTimes.MICROS_PER_DAY;
+            default -> 0;
+        };
+    }
+
+    /** Returns the length of a calendar unit, or 0 for the other fields. */
+    public int getLengthMonths() {
+        return switch (this) {
+            case MONTH -> 1;
+            case QUARTER -> 3;
+            case YEAR -> 12;
+            case DECADE -> 120;
+            case CENTURY -> 1_200;
+            case MILLENNIUM -> 12_000;
+            default -> 0;
+        };
+    }
+
+    /** Returns the error for using this field with a type that lacks it. */
+    public LockstepException createUnsupportedError(String typeName) {
+        return new LockstepException(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "unit \"%s\" not supported for type %s".formatted(Ascii.toLowerCase(name()), typeName));
+    }
+
+    private static Map<String, TemporalField> indexByName() {
+        Map<String, TemporalField> fields = new HashMap<>();
+        for (TemporalField field : values()) {
+            fields.put(Ascii.toLowerCase(field.name()), field);
+            field.aliases.forEach(alias -> fields.put(alias, field));
+        }
+        return fields;
+    }
+}
