@@ -1,0 +1,175 @@
+package dev.lockstep.testing;
+
+import com.google.common.base.Suppliers;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * A throwaway PostgreSQL server on a free loopback port, with the C collation, UTC, trust authentication and no fsync.
+ * PostgreSQL refuses to run as root, so under root its processes run as the user {@code postgres}.
+ *
+ * <p>The binaries come from the directory in {@code POSTGRES_BIN}, else from Debian's location, else from {@code PATH}.
+ */
+public final class PostgresServer implements AutoCloseable {
+    private static final String USER_NAME = "postgres";
+    private static final Path DEBIAN_BINARY_DIRECTORY = Path.of("/usr/lib/postgresql/15/bin");
+    private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+    private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+    private static final Supplier<PostgresServer> SHARED = Suppliers.memoize(PostgresServer::start);
+
+    private final Path directory;
+    private final int port;
+
+    private PostgresServer(Path directory, int port) {
+        this.directory = directory;
+        this.port = port;
+    }
+
+    /** Returns one server for the whole JVM. Callers isolate themselves with {@link #createDatabase} and do not close it. */
+    public static PostgresServer getShared() {
+        return SHARED.get();
+    }
+
+    /**
+     * Creates and starts a server, which is closed when the JVM exits at the latest.
+     *
+     * @param settings additional lines for postgresql.conf, such as {@code wal_level = logical}
+     */
+    public static PostgresServer start(String... settings) {
+        try {
+            Path directory = Files.createTempDirectory("lockstep-postgres");
+            if (IS_ROOT) {
+                Files.setOwner(
+                        directory,
+                        directory
+                                .getFileSystem()
+                                .getUserPrincipalLookupService()
+                                .lookupPrincipalByName(USER_NAME));
+            }
+            PostgresServer server = new PostgresServer(directory, findFreePort());
+            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+            server.initializeDataDirectory(List.of(settings));
+            server.restart();
+            return server;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns the command for one of PostgreSQL's programs, such as {@code psql} or {@code pgbench}. */
+    public static String getProgram(String name) {
+        String configured = System.getenv("POSTGRES_BIN");
+        Path program = (configured == null ? DEBIAN_BINARY_DIRECTORY : Path.of(configured)).resolve(name);
+        return Files.isExecutable(program) ? program.toString() : name;
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    public String getJdbcUrl(String databaseName) {
+        return "jdbc:postgresql://127.0.0.1:%d/%s?user=%s".formatted(port, databaseName, USER_NAME);
+    }
+
+    /** Connects to a database in the time zone UTC, whatever the JVM's zone is. */
+    public Connection connect(String databaseName) throws SQLException {
+        Connection connection = DriverManager.getConnection(getJdbcUrl(databaseName));
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET TIME ZONE 'UTC'");
+        }
+        return connection;
+    }
+
+    /** Creates an empty database and returns its name. */
+    public String createDatabase() throws SQLException {
+        String name = "test_" + DATABASE_COUNT.incrementAndGet();
+        try (Connection connection = connect("postgres");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE DATABASE " + name);
+        }
+        return name;
+    }
+
+    /** Stops the server as in a crash: without a checkpoint, so that the next start runs recovery. */
+    public synchronized void crash() {
+        if (Files.exists(getDataDirectory().resolve("postmaster.pid"))) {
+            runProgram("pg_ctl", "--mode=immediate", "stop");
+        }
+    }
+
+    /** Starts the stopped server on its previous port and waits until it accepts connections. */
+    public synchronized void restart() {
+        runProgram("pg_ctl", "--log=" + directory.resolve("server.log"), "start");
+    }
+
+    /** Stops the server and deletes its files. */
+    @Override
+    public synchronized void close() {
+        crash();
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void initializeDataDirectory(List<String> settings) throws IOException {
+        runProgram("initdb", "--username=" + USER_NAME, "--auth=trust", "--locale=C", "--encoding=UTF8", "--no-sync");
+        List<String> lines = new ArrayList<>(List.of(
+                "port = " + port,
+                "listen_addresses = '127.0.0.1'",
+                "unix_socket_directories = ''",
+                "timezone = 'UTC'",
+                "fsync = off",
+                "jit = off"));
+        lines.addAll(settings);
+        Files.write(getDataDirectory().resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
+    }
+
+    private Path getDataDirectory() {
+        return directory.resolve("data");
+    }
+
+    private void runProgram(String name, String... arguments) {
+        List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", USER_NAME, "--") : List.of());
+        command.addAll(List.of(getProgram(name), "--pgdata=" + getDataDirectory()));
+        command.addAll(List.of(arguments));
+        try {
+            Process process = new ProcessBuilder(command)
+                    .directory(directory.toFile())
+                    .redirectErrorStream(true)
+                    .start();
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (process.onExit().join().exitValue() != 0) {
+                throw new IllegalStateException("command=%s failed: %s".formatted(command, output));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(
+                    "command=%s cannot run; is PostgreSQL 15 installed?".formatted(command), exception);
+        }
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}
