@@ -14,5 +14,9 @@
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-expression</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+    </dependency>
   </dependencies>
 </project>

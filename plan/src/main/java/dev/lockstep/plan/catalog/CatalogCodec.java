@@ -1,0 +1,62 @@
+package dev.lockstep.plan.catalog;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import java.util.zip.CRC32C;
+
+/**
+ * The stored form of a {@link Catalog}. Equal catalogs have equal bytes.
+ *
+ * <pre>
+ * format version | catalog version | next id | tables | views | users | connectors | physical plan | CRC32C (4 bytes)
+ * </pre>
+ */
+public final class CatalogCodec {
+    private static final int FORMAT_VERSION = 1;
+
+    private CatalogCodec() {}
+
+    public static byte[] encode(Catalog catalog) {
+        ByteWriter writer = new ByteWriter()
+                .writeByte(FORMAT_VERSION)
+                .writeVarint(catalog.getVersion())
+                .writeVarint(catalog.getNextId())
+                .writeList(catalog.getTables(), CatalogTable::writeTo)
+                .writeList(catalog.getViews(), CatalogView::writeTo)
+                .writeList(catalog.getUsers(), CatalogUser::writeTo)
+                .writeList(catalog.getConnectors(), CatalogConnector::writeTo)
+                .writeBytes(catalog.getPhysicalPlan());
+        return writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()))
+                .toByteArray();
+    }
+
+    /** Decodes a catalog, or throws DATA_CORRUPTED. An empty array is {@link Catalog#EMPTY}. */
+    public static Catalog decode(byte[] bytes) {
+        if (bytes.length == 0) {
+            return Catalog.EMPTY;
+        }
+        int contentSize = bytes.length - Integer.BYTES;
+        if (contentSize < 0
+                || new ByteReader(bytes, contentSize, Integer.BYTES).readInt() != computeChecksum(bytes, contentSize)) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED, "catalog of sizeBytes=%d fails its checksum", bytes.length);
+        }
+        ByteReader reader = new ByteReader(bytes, 0, contentSize);
+        reader.checkVersion("catalog", FORMAT_VERSION);
+        Catalog.Builder builder =
+                new Catalog.Builder().setVersion(reader.readVarint()).setNextId(reader.readVarintAsInt());
+        reader.readList(CatalogTable::readFrom).forEach(builder::putRelation);
+        reader.readList(CatalogView::readFrom).forEach(builder::putRelation);
+        reader.readList(CatalogUser::readFrom).forEach(builder::putUser);
+        reader.readList(CatalogConnector::readFrom).forEach(builder::putConnector);
+        return builder.setPhysicalPlan(reader.readBytes()).build();
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+}

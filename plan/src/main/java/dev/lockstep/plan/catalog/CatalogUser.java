@@ -1,0 +1,37 @@
+package dev.lockstep.plan.catalog;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user.
+ *
+ * @param verifier null if the user has no password and so cannot log in
+ * @param superuser whether the user holds every grant and manages users, sources and sinks
+ */
+public record CatalogUser(String name, @Nullable ScramVerifier verifier, boolean superuser, List<Grant> grants) {
+    public boolean hasGrant(Grant required) {
+        return superuser || grants.stream().anyMatch(grant -> grant.implies(required));
+    }
+
+    public CatalogUser withGrants(List<Grant> newGrants) {
+        return new CatalogUser(name, verifier, superuser, newGrants);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeString(name)
+                .writeNullable(verifier, ScramVerifier::writeTo)
+                .writeBoolean(superuser)
+                .writeList(grants, Grant::writeTo);
+    }
+
+    static CatalogUser readFrom(ByteReader reader) {
+        return new CatalogUser(
+                reader.readString(),
+                reader.readNullable(ScramVerifier::readFrom),
+                reader.readBoolean(),
+                reader.readList(Grant::readFrom));
+    }
+}

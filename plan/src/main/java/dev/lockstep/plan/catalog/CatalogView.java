@@ -1,0 +1,55 @@
+package dev.lockstep.plan.catalog;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlanCodec;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A view. A materialized view is maintained and is read through a {@code ViewScan}; the plan of a plain view is inlined
+ * into the queries that use it.
+ *
+ * @param queryText the defining query as written
+ * @param dependencyIds the relations that the query names directly, plain views included
+ * @param historyRetention how long feed cursors of a materialized view stay valid
+ */
+public record CatalogView(
+        int id,
+        String name,
+        List<Column> columns,
+        boolean materialized,
+        LogicalPlan plan,
+        String queryText,
+        List<Integer> dependencyIds,
+        Duration historyRetention)
+        implements CatalogRelation {
+    public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofMinutes(10);
+
+    public CatalogView withHistoryRetention(Duration retention) {
+        return new CatalogView(id, name, columns, materialized, plan, queryText, dependencyIds, retention);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarint(id)
+                .writeString(name)
+                .writeList(columns, Column::writeTo)
+                .writeBoolean(materialized);
+        LogicalPlanCodec.write(plan, writer);
+        writer.writeString(queryText).writeIntList(dependencyIds).writeVarint(historyRetention.toMillis());
+    }
+
+    static CatalogView readFrom(ByteReader reader) {
+        return new CatalogView(
+                reader.readVarintAsInt(),
+                reader.readString(),
+                reader.readList(Column::readFrom),
+                reader.readBoolean(),
+                LogicalPlanCodec.read(reader),
+                reader.readString(),
+                reader.readIntList(),
+                Duration.ofMillis(reader.readVarint()));
+    }
+}
