@@ -1,0 +1,59 @@
+package dev.lockstep.log;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Cancellable;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One hedged read: asks the next node as soon as the last one lacks the blob or exceeds the hedge delay. */
+final class BlobRead {
+    private final LogPeers peers;
+    private final BlobSlice slice;
+    private final Iterator<Address> candidates;
+    private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final Cancellable timer;
+    private int pendingCount;
+
+    BlobRead(LogPeers peers, BlobSlice slice) {
+        this.peers = peers;
+        this.slice = slice;
+        this.candidates = peers.getCandidates(slice.blob()).iterator();
+        this.timer = peers.getEnvironment().getScheduler().scheduleRepeating(peers.getHedgeDelay(), this::askNextNode);
+    }
+
+    CompletableFuture<byte[]> start() {
+        if (candidates.hasNext()) {
+            askNextNode();
+        }
+        return result;
+    }
+
+    private void askNextNode() {
+        if (candidates.hasNext()) {
+            pendingCount++;
+            peers.call(
+                    candidates.next(),
+                    LogProtocol.getReadType(peers.getLane()),
+                    slice,
+                    response -> handleResponse(response.data()),
+                    _ -> handleResponse(null));
+        } else if (pendingCount == 0) {
+            timer.cancel();
+            result.completeExceptionally(new LockstepException(
+                    ErrorCode.UNAVAILABLE, "no reachable log node has blob=%s".formatted(slice.blob())));
+        }
+    }
+
+    private void handleResponse(byte @Nullable [] data) {
+        pendingCount--;
+        if (data != null) {
+            timer.cancel();
+            result.complete(data);
+        } else if (!result.isDone()) {
+            askNextNode();
+        }
+    }
+}

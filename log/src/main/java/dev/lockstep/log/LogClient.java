@@ -1,0 +1,75 @@
+package dev.lockstep.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.Network;
+import dev.lockstep.transport.rpc.Messenger;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Writes and reads immutable blobs on the log nodes. There is no leader, so one slow node delays neither.
+ *
+ * <p>Call it on the event loop, where its futures also complete. Failures are retryable {@link LockstepException}s. The
+ * caller bounds the bytes that it has in flight, well below {@link Network#MAX_QUEUED_BYTES} for each lane.
+ */
+public final class LogClient {
+    /** The largest blob. */
+    public static final int MAX_BLOB_BYTES = 64 << 20;
+
+    private final Messenger messenger;
+    private final LogPeers livePeers;
+    private final LogPeers bulkPeers;
+    private Placement placement = new Placement(LogView.EMPTY);
+    private long uptimeMillis;
+
+    public LogClient(Messenger messenger) {
+        this.messenger = messenger;
+        this.livePeers = new LogPeers(messenger, Lane.LIVE, this::getPlacement);
+        this.bulkPeers = new LogPeers(messenger, Lane.BULK, this::getPlacement);
+    }
+
+    /** Adopts {@code view} unless a newer one is known. */
+    public void updateView(LogView view) {
+        if (view.version() > placement.getView().version()) {
+            placement = new Placement(view);
+        }
+    }
+
+    /** Advances the cluster uptime with which new blobs are stamped. */
+    public void updateUptime(long newUptimeMillis) {
+        uptimeMillis = Math.max(uptimeMillis, newUptimeMillis);
+    }
+
+    public Placement getPlacement() {
+        return placement;
+    }
+
+    /**
+     * Stores {@code data} under a new id. A {@link Lane#LIVE} write completes once a majority of the copies is fsynced;
+     * a {@link Lane#BULK} write also waits for the other copies, unless their nodes are unresponsive. The blob is
+     * garbage collected unless it is sequenced or pinned within the retention period.
+     */
+    public CompletableFuture<BlobId> write(byte[] data, Lane lane) {
+        checkArgument(data.length <= MAX_BLOB_BYTES, "sizeBytes=%s exceeds limit=%s", data.length, MAX_BLOB_BYTES);
+        Supplier<BlobId> idFactory = () ->
+                new BlobId(uptimeMillis, messenger.getEnvironment().getRandom().nextLong());
+        return new BlobWrite(getPeers(lane), idFactory, data).start();
+    }
+
+    /** Reads {@code slice} from the first node that answers with verified bytes; fails after trying each node once. */
+    public CompletableFuture<byte[]> read(BlobSlice slice, Lane lane) {
+        return new BlobRead(getPeers(lane), slice).start();
+    }
+
+    /** Reads a whole blob, like {@link #read(BlobSlice, Lane)}. */
+    public CompletableFuture<byte[]> read(BlobId blob, Lane lane) {
+        return read(new BlobSlice(blob, 0, MAX_BLOB_BYTES), lane);
+    }
+
+    private LogPeers getPeers(Lane lane) {
+        return lane == Lane.LIVE ? livePeers : bulkPeers;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.lockstep.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One client's calls to the log nodes on one lane. It tracks which nodes are unresponsive and ranks those last. */
+final class LogPeers {
+    /** An unresponsive node is tried again after this long, in case it has recovered. */
+    private static final long RETRY_UNRESPONSIVE_MILLIS = 2_000;
+
+    private static final class Silence {
+        long startMillis;
+        long lastCallMillis;
+    }
+
+    private final Messenger messenger;
+    private final Lane lane;
+    private final Supplier<Placement> placement;
+    private final Map<Address, Silence> silences = new HashMap<>();
+
+    LogPeers(Messenger messenger, Lane lane, Supplier<Placement> placement) {
+        this.messenger = messenger;
+        this.lane = lane;
+        this.placement = placement;
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    Environment getEnvironment() {
+        return messenger.getEnvironment();
+    }
+
+    Placement getPlacement() {
+        return placement.get();
+    }
+
+    /** Returns how long a healthy node takes to answer at most; after that, an operation also tries the next node. */
+    Duration getHedgeDelay() {
+        return Duration.ofMillis(lane == Lane.LIVE ? 40 : 1_000);
+    }
+
+    /** Returns the ranking of {@code blob} with the unresponsive nodes moved to the end. */
+    List<Address> getCandidates(BlobId blob) {
+        List<Address> candidates = new ArrayList<>(getPlacement().getRanking(blob));
+        candidates.sort(Comparator.comparing(this::isUnresponsive));
+        return candidates;
+    }
+
+    boolean isUnresponsive(Address node) {
+        Silence silence = silences.get(node);
+        long nowMillis = getEnvironment().getClock().getMonotonicMillis();
+        return silence != null
+                && nowMillis - silence.startMillis >= getHedgeDelay().toMillis()
+                && nowMillis - silence.lastCallMillis < RETRY_UNRESPONSIVE_MILLIS;
+    }
+
+    <Q, R> void call(
+            Address node, RpcType<Q, R> type, Q request, Consumer<R> onResponse, Consumer<Throwable> onFailure) {
+        long nowMillis = getEnvironment().getClock().getMonotonicMillis();
+        if (!silences.containsKey(node)) {
+            silences.computeIfAbsent(node, _ -> new Silence()).startMillis = nowMillis;
+        }
+        requireNonNull(silences.get(node)).lastCallMillis = nowMillis;
+        Duration timeout = Duration.ofSeconds(lane == Lane.LIVE ? 2 : 10);
+        getEnvironment()
+                .whenComplete(
+                        messenger.call(node, type, request, timeout),
+                        response -> {
+                            silences.remove(node);
+                            onResponse.accept(response);
+                        },
+                        onFailure);
+    }
+}

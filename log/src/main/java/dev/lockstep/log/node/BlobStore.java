@@ -1,0 +1,209 @@
+package dev.lockstep.log.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.log.node.BlobFormat.Location;
+import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One log node's blobs on its disk.
+ *
+ * <p>Invariant: a blob is contained only if a copy has been fsynced and has not since failed its checksum.
+ */
+final class BlobStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
+
+    /** Input is refused well before checkpoints are, because a checkpoint is what frees the space of old input. */
+    private static final long LIVE_RESERVED_BYTES = 256 << 20;
+
+    private static final long BULK_RESERVED_BYTES = 32 << 20;
+
+    private final Environment environment;
+    private final Consumer<BlobId> onDamage;
+    private final Map<BlobId, Segment> segmentsByBlob = new HashMap<>();
+    private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new HashMap<>();
+    private final Set<Segment> segments = new LinkedHashSet<>();
+    private final SegmentWriter liveWriter;
+    private final SegmentWriter bulkWriter;
+    private GarbageFence fence = GarbageFence.NONE;
+    private long lastSegmentNumber;
+
+    /** {@code onDamage} receives each blob that is dropped because it failed its checksum. */
+    BlobStore(Environment environment, Consumer<BlobId> onDamage) {
+        this.environment = environment;
+        this.onDamage = onDamage;
+        this.liveWriter = new SegmentWriter(environment, () -> createSegment(Lane.LIVE), LIVE_RESERVED_BYTES);
+        this.bulkWriter = new SegmentWriter(environment, () -> createSegment(Lane.BULK), BULK_RESERVED_BYTES);
+    }
+
+    /** Must complete before blobs are written. */
+    CompletableFuture<Void> loadSegments() {
+        return SegmentLoader.loadSegments(environment, (segment, locations) -> {
+            segments.add(segment);
+            lastSegmentNumber = Math.max(lastSegmentNumber, segment.getNumber());
+            locations.forEach(location -> indexBlob(segment, location));
+        });
+    }
+
+    boolean containsBlob(BlobId blob) {
+        return segmentsByBlob.containsKey(blob);
+    }
+
+    /** Returns whether {@code blob} is live and not stored. */
+    boolean isMissing(BlobId blob) {
+        return !containsBlob(blob) && !fence.isGarbage(blob);
+    }
+
+    List<BlobId> getBlobs() {
+        return new ArrayList<>(segmentsByBlob.keySet());
+    }
+
+    int getBlobCount() {
+        return segmentsByBlob.size() + pendingWrites.size();
+    }
+
+    long getStoredBytes() {
+        return segments.stream().mapToLong(Segment::getSizeBytes).sum();
+    }
+
+    /** Completes once {@code blob} is durable. Idempotent. */
+    CompletableFuture<Void> writeBlob(BlobId blob, byte[] data, Lane lane) {
+        if (containsBlob(blob)) {
+            return completedFuture(null);
+        }
+        CompletableFuture<Void> write = pendingWrites.get(blob);
+        if (write == null) {
+            write = (lane == Lane.LIVE ? liveWriter : bulkWriter).appendBlob(blob, data, this::indexBlob);
+            pendingWrites.put(blob, write);
+            environment.whenComplete(write, _ -> pendingWrites.remove(blob), _ -> pendingWrites.remove(blob));
+        }
+        return write;
+    }
+
+    /** Returns the verified bytes of {@code slice}, cut off at the end of the blob, or nothing without an intact copy. */
+    CompletableFuture<Optional<byte[]>> readSlice(BlobSlice slice) {
+        Segment segment = segmentsByBlob.get(slice.blob());
+        if (segment == null) {
+            return completedFuture(Optional.empty());
+        }
+        Location location = segment.getLocation(slice.blob());
+        int from = Math.min(slice.offset(), location.sizeBytes());
+        int to = from + Math.min(slice.length(), location.sizeBytes() - from);
+        long fileOffset = location.getBlockOffset(from);
+        return environment
+                .getDisk()
+                .read(segment.getName(), fileOffset, Math.toIntExact(location.getBlockEnd(to) - fileOffset))
+                .handle((blocks, failure) -> {
+                    byte[] data = failure == null
+                            ? BlobFormat.decodeRange(location, from, to, ByteBuffer.wrap(blocks))
+                            : null;
+                    if (data == null) {
+                        handleReadFailure(segment, slice.blob(), failure);
+                    }
+                    return Optional.ofNullable(data);
+                });
+    }
+
+    CompletableFuture<Optional<byte[]>> readBlob(BlobId blob) {
+        return readSlice(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES));
+    }
+
+    /** Forgets {@code blob}; its space is reclaimed together with its segment. */
+    void removeBlob(BlobId blob) {
+        Segment segment = segmentsByBlob.remove(blob);
+        if (segment != null) {
+            segment.removeBlob(blob);
+        }
+    }
+
+    /** Forgets the garbage behind {@code newFence} and deletes the segments that are empty. */
+    void collectGarbage(GarbageFence newFence) {
+        fence = newFence;
+        fence.releasedBlobs().forEach(this::removeBlob);
+        for (Segment segment : segments) {
+            if (segment.hasBlobBefore(fence.uptimeMillis())) {
+                segment.getBlobs().stream().filter(fence::isGarbage).forEach(this::removeBlob);
+            }
+        }
+        liveWriter.sealSparseSegment();
+        bulkWriter.sealSparseSegment();
+        segments.stream()
+                .filter(segment -> segment.isSealed() && segment.isEmpty())
+                .toList()
+                .forEach(this::deleteSegment);
+    }
+
+    /** Returns the live blobs of the segments that are mostly garbage. */
+    List<BlobId> findBlobsToCompact() {
+        return segments.stream()
+                .filter(segment -> segment.isWorthCompacting(fence))
+                .flatMap(segment -> segment.getBlobs().stream())
+                .toList();
+    }
+
+    /** Copies {@code blob} into the current bulk segment. */
+    CompletableFuture<Void> moveBlob(BlobId blob) {
+        return readBlob(blob)
+                .thenCompose(data -> data.isEmpty()
+                        ? completedFuture(null)
+                        : bulkWriter.appendBlob(blob, data.get(), (segment, location) -> {
+                            if (containsBlob(blob)) {
+                                indexBlob(segment, location);
+                            }
+                        }));
+    }
+
+    private Segment createSegment(Lane lane) {
+        Segment segment = new Segment(lane, ++lastSegmentNumber, 0);
+        segments.add(segment);
+        return segment;
+    }
+
+    private void indexBlob(Segment segment, Location location) {
+        removeBlob(location.blob());
+        segment.addBlob(location);
+        segmentsByBlob.put(location.blob(), segment);
+    }
+
+    /** Other I/O errors may be transient, such as a lack of file descriptors, and must not discard a copy. */
+    private void handleReadFailure(Segment segment, BlobId blob, @Nullable Throwable failure) {
+        LOGGER.warn(
+                "Cannot read blob={} from file={}: {}",
+                blob,
+                segment.getName(),
+                failure == null ? "wrong checksum" : failure.toString());
+        if ((failure == null || failure instanceof NoSuchFileException) && segmentsByBlob.get(blob) == segment) {
+            removeBlob(blob);
+            onDamage.accept(blob);
+        }
+    }
+
+    private void deleteSegment(Segment segment) {
+        segments.remove(segment);
+        Disk disk = environment.getDisk();
+        environment.whenComplete(
+                disk.delete(segment.getIndexName()).thenCompose(_ -> disk.delete(segment.getName())),
+                _ -> {},
+                failure -> LOGGER.warn("Cannot delete file={}: {}", segment.getName(), failure.toString()));
+    }
+}

@@ -1,0 +1,177 @@
+package dev.lockstep.log.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.log.LogProtocol;
+import dev.lockstep.log.LogProtocol.InventoryRequest;
+import dev.lockstep.log.LogProtocol.InventoryResponse;
+import dev.lockstep.log.LogProtocol.ReadResponse;
+import dev.lockstep.log.LogProtocol.WriteRequest;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one machine's share of the blobs, and in the background repairs, scrubs and compacts them.
+ *
+ * <p>Log nodes never vote: blobs are immutable and checksummed, so a node with an empty, old or damaged disk only lacks
+ * copies. Create and call it on the event loop.
+ */
+public final class LogNode {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SCRUB_PAUSE = Duration.ofSeconds(30);
+    private static final long SCRUB_BYTES_PER_MILLI = 8_000;
+    private static final long MIN_SCRUB_MILLIS_PER_BLOB = 5;
+
+    private final Messenger messenger;
+    private final Environment environment;
+    private final LogClient client;
+    private final BlobStore store;
+    private final RecentBlobs recentBlobs = new RecentBlobs();
+    private final Set<BlobId> damagedBlobs = new LinkedHashSet<>();
+    private final CompletableFuture<Void> loaded;
+    private List<BlobId> newBlobs = new ArrayList<>();
+    private List<BlobId> settlingBlobs = List.of();
+    private @Nullable Repairer repairer;
+
+    /** Starts the node. {@code client} supplies the membership view. */
+    public LogNode(Messenger messenger, LogClient client) {
+        this.messenger = messenger;
+        this.environment = messenger.getEnvironment();
+        this.client = client;
+        this.store = new BlobStore(environment, damagedBlobs::add);
+        this.loaded = store.loadSegments();
+        for (Lane lane : Lane.values()) {
+            serve(LogProtocol.getWriteType(lane), request -> writeBlob(request, lane));
+            serve(LogProtocol.getReadType(lane), this::readSlice);
+        }
+        serve(LogProtocol.INVENTORY, request -> completedFuture(takeInventory(request)));
+        environment.getMetrics().gauge("lockstep.log.blobs", store, BlobStore::getBlobCount);
+        environment.whenComplete(loaded, _ -> startMaintenance(), environment::halt);
+    }
+
+    /** Deletes the blobs that {@code fence} declares garbage. */
+    public void collectGarbage(GarbageFence fence) {
+        if (loaded.isDone()) {
+            store.collectGarbage(fence);
+        }
+    }
+
+    /** Returns whether a copy of {@code blob} is durable here, as far as the node knows. */
+    public boolean containsBlob(BlobId blob) {
+        return store.containsBlob(blob);
+    }
+
+    public int getBlobCount() {
+        return store.getBlobCount();
+    }
+
+    /** Returns the size of the segment files, garbage included. */
+    public long getStoredBytes() {
+        return store.getStoredBytes();
+    }
+
+    /** Returns how many copies are damaged here or not yet confirmed elsewhere, apart from those of the last seconds. */
+    public int getUnverifiedCount() {
+        return damagedBlobs.size() + (repairer == null ? store.getBlobCount() : repairer.getUnverifiedCount());
+    }
+
+    /** Returns whether the node is draining and other nodes hold all of its blobs. */
+    public boolean isDrained() {
+        return loaded.isDone() && isDraining() && store.getBlobCount() == 0;
+    }
+
+    private <Q, R> void serve(RpcType<Q, R> type, Function<Q, CompletableFuture<R>> handler) {
+        messenger.register(type, (_, request) -> loaded.thenCompose(_ -> handler.apply(request)));
+    }
+
+    private CompletableFuture<Empty> writeBlob(WriteRequest request, Lane lane) {
+        if (isDraining()) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "log node address=%s is draining", messenger.getLocalAddress());
+        }
+        if (lane == Lane.LIVE) {
+            recentBlobs.addBlob(request.blob(), request.data());
+        }
+        return store.writeBlob(request.blob(), request.data(), lane).thenApply(_ -> {
+            newBlobs.add(request.blob());
+            return new Empty();
+        });
+    }
+
+    private CompletableFuture<ReadResponse> readSlice(BlobSlice slice) {
+        byte[] cached = recentBlobs.readSlice(slice);
+        return cached != null
+                ? completedFuture(new ReadResponse(cached))
+                : store.readSlice(slice).thenApply(data -> new ReadResponse(data.orElse(null)));
+    }
+
+    private InventoryResponse takeInventory(InventoryRequest request) {
+        return new InventoryResponse(
+                client.getPlacement().getView().version(),
+                request.blobs().stream().filter(store::isMissing).collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
+
+    private boolean isDraining() {
+        return client.getPlacement().getView().isDraining(messenger.getLocalAddress());
+    }
+
+    private void startMaintenance() {
+        environment.getScheduler().scheduleRepeating(MAINTENANCE_INTERVAL, this::repairCopies);
+        BlobSweep.start(environment, MAINTENANCE_INTERVAL, store::findBlobsToCompact, store::moveBlob);
+        BlobSweep.start(environment, MAINTENANCE_INTERVAL, () -> List.copyOf(damagedBlobs), this::restoreBlob);
+        BlobSweep.start(environment, SCRUB_PAUSE, store::getBlobs, this::scrubBlob);
+    }
+
+    /** A new blob waits for one interval, in which its writer normally completes the other copies. */
+    private void repairCopies() {
+        if (repairer == null || repairer.isOutdated()) {
+            repairer = new Repairer(messenger, store, client::getPlacement);
+        }
+        settlingBlobs.forEach(repairer::addBlob);
+        settlingBlobs = newBlobs;
+        newBlobs = new ArrayList<>();
+        repairer.verifyOwners();
+    }
+
+    /** Reads and thereby verifies {@code blob}, and then waits long enough to bound the disk load. */
+    private CompletableFuture<Void> scrubBlob(BlobId blob) {
+        if (!store.containsBlob(blob)) {
+            return completedFuture(null);
+        }
+        return store.readBlob(blob).thenCompose(data -> {
+            long delayMillis =
+                    MIN_SCRUB_MILLIS_PER_BLOB + data.map(bytes -> bytes.length).orElse(0) / SCRUB_BYTES_PER_MILLI;
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            environment.getScheduler().schedule(Duration.ofMillis(delayMillis), () -> delay.complete(null));
+            return delay;
+        });
+    }
+
+    private CompletableFuture<Void> restoreBlob(BlobId blob) {
+        if (!store.isMissing(blob) || isDraining()) {
+            damagedBlobs.remove(blob);
+            return completedFuture(null);
+        }
+        return client.read(blob, Lane.BULK)
+                .thenCompose(data -> writeBlob(new WriteRequest(blob, data), Lane.BULK))
+                .thenAccept(_ -> damagedBlobs.remove(blob));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.lockstep.log.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.node.BlobFormat.Location;
+import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** One append-only file of blobs. Each lane has its own segments, so that bulk fsyncs do not delay live ones. */
+final class Segment {
+    static final String NAME_PREFIX = "blobs-";
+    static final String INDEX_SUFFIX = ".index";
+
+    private final Lane lane;
+    private final long number;
+    private final Map<BlobId, Location> liveBlobs = new LinkedHashMap<>();
+    private long sizeBytes;
+    private long liveBytes;
+    private long oldestBlobMillis = Long.MAX_VALUE;
+    private long newestBlobMillis = Long.MIN_VALUE;
+    private boolean isSealed;
+
+    Segment(Lane lane, long number, long sizeBytes) {
+        this.lane = lane;
+        this.number = number;
+        this.sizeBytes = sizeBytes;
+    }
+
+    /** Returns the segment that {@code file} holds, or nothing if it is another kind of file. */
+    static Optional<Segment> parseFile(Disk.FileStatus file) {
+        if (!file.name().matches(NAME_PREFIX + "(live|bulk)-[0-9]+")) {
+            return Optional.empty();
+        }
+        String[] parts = file.name().split("-");
+        Lane lane = Lane.valueOf(parts[1].toUpperCase(Locale.ROOT));
+        return Optional.of(new Segment(lane, Long.parseLong(parts[2]), file.sizeBytes()));
+    }
+
+    String getName() {
+        return NAME_PREFIX + lane.name().toLowerCase(Locale.ROOT) + "-" + number;
+    }
+
+    String getIndexName() {
+        return getName() + INDEX_SUFFIX;
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    long getNumber() {
+        return number;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Reserves {@code length} bytes at the end of the file and returns their offset. */
+    long allocateBytes(int length) {
+        sizeBytes += length;
+        return sizeBytes - length;
+    }
+
+    void addBlob(Location location) {
+        liveBlobs.put(location.blob(), location);
+        liveBytes += BlobFormat.getRecordBytes(location.sizeBytes());
+        oldestBlobMillis = Math.min(oldestBlobMillis, location.blob().createdUptimeMillis());
+        newestBlobMillis = Math.max(newestBlobMillis, location.blob().createdUptimeMillis());
+    }
+
+    void removeBlob(BlobId blob) {
+        liveBytes -=
+                BlobFormat.getRecordBytes(requireNonNull(liveBlobs.remove(blob)).sizeBytes());
+    }
+
+    Location getLocation(BlobId blob) {
+        return requireNonNull(liveBlobs.get(blob));
+    }
+
+    List<BlobId> getBlobs() {
+        return List.copyOf(liveBlobs.keySet());
+    }
+
+    boolean isEmpty() {
+        return liveBlobs.isEmpty();
+    }
+
+    boolean isMostlyGarbage() {
+        return liveBytes < sizeBytes / 2;
+    }
+
+    boolean hasBlobBefore(long uptimeMillis) {
+        return oldestBlobMillis < uptimeMillis;
+    }
+
+    /** Input expires in order, so a live segment that the fence is still crossing will empty by itself. */
+    boolean isWorthCompacting(GarbageFence fence) {
+        return isSealed && isMostlyGarbage() && (lane == Lane.BULK || newestBlobMillis < fence.uptimeMillis());
+    }
+
+    boolean isSealed() {
+        return isSealed;
+    }
+
+    void markSealed() {
+        isSealed = true;
+    }
+
+    /** Ends the appends and writes the index. A failure is harmless: a segment without an index is scanned. */
+    void seal(Environment environment) {
+        markSealed();
+        byte[] index = BlobFormat.encodeIndex(List.copyOf(liveBlobs.values()));
+        environment.whenComplete(environment.getDisk().replace(getIndexName(), index), _ -> {}, _ -> {});
+    }
+}

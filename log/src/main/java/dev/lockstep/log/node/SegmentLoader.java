@@ -1,0 +1,79 @@
+package dev.lockstep.log.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.log.node.BlobFormat.Location;
+import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Environment;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** Finds the blobs on a disk at startup: from the index of each sealed segment, and by scanning the others. */
+final class SegmentLoader {
+    private final Environment environment;
+    private final Disk disk;
+    private final BiConsumer<Segment, List<Location>> onSegment;
+    private final Map<String, Long> fileSizes = new HashMap<>();
+
+    private SegmentLoader(Environment environment, BiConsumer<Segment, List<Location>> onSegment) {
+        this.environment = environment;
+        this.disk = environment.getDisk();
+        this.onSegment = onSegment;
+    }
+
+    /** Reports bulk segments last and each lane's in order, so that a repaired copy follows the damaged one. */
+    static CompletableFuture<Void> loadSegments(
+            Environment environment, BiConsumer<Segment, List<Location>> onSegment) {
+        return environment
+                .getDisk()
+                .listFiles(Segment.NAME_PREFIX)
+                .thenCompose(new SegmentLoader(environment, onSegment)::loadFiles);
+    }
+
+    private CompletableFuture<Void> loadFiles(List<Disk.FileStatus> files) {
+        files.forEach(file -> fileSizes.put(file.name(), file.sizeBytes()));
+        List<Segment> segments = files.stream()
+                .flatMap(file -> Segment.parseFile(file).stream())
+                .sorted(Comparator.comparing(Segment::getLane).thenComparingLong(Segment::getNumber))
+                .toList();
+        CompletableFuture<Void> loaded = completedFuture(null);
+        for (Segment segment : segments) {
+            loaded = loaded.thenCompose(_ -> loadSegment(segment));
+        }
+        return loaded;
+    }
+
+    private CompletableFuture<Void> loadSegment(Segment segment) {
+        if (!fileSizes.containsKey(segment.getIndexName())) {
+            return scanSegment(segment);
+        }
+        return readFile(segment.getIndexName()).thenCompose(index -> {
+            List<Location> locations = BlobFormat.decodeIndex(index);
+            if (locations == null) {
+                return scanSegment(segment);
+            }
+            onSegment.accept(segment, locations);
+            segment.markSealed();
+            return completedFuture(null);
+        });
+    }
+
+    /** Syncs first: after a crash of the process alone, a blob may be readable although it is not durable. */
+    private CompletableFuture<Void> scanSegment(Segment segment) {
+        return disk.sync(segment.getName())
+                .thenCompose(_ -> readFile(segment.getName()))
+                .thenAccept(file -> {
+                    onSegment.accept(segment, BlobFormat.scanSegment(file));
+                    segment.seal(environment);
+                });
+    }
+
+    private CompletableFuture<byte[]> readFile(String name) {
+        return disk.read(name, 0, Math.toIntExact(requireNonNull(fileSizes.get(name))));
+    }
+}

@@ -1,0 +1,127 @@
+package dev.lockstep.log.node;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.node.BlobFormat.Location;
+import dev.lockstep.transport.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one lane's blobs with group commit: those that arrive during an fsync share the next one. */
+final class SegmentWriter {
+    private static final long MAX_SEGMENT_BYTES = 64 << 20;
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+    private record Append(
+            BlobId blob, byte[] data, BiConsumer<Segment, Location> onDurable, CompletableFuture<Void> result) {}
+
+    private final Environment environment;
+    private final Supplier<Segment> segmentFactory;
+    private final long reservedBytes;
+    private List<Append> queue = new ArrayList<>();
+    private long queuedBytes;
+    private @Nullable Segment segment;
+    private boolean isSyncing;
+
+    /** Blobs are refused when they would leave less than {@code reservedBytes} free on the disk. */
+    SegmentWriter(Environment environment, Supplier<Segment> segmentFactory, long reservedBytes) {
+        this.environment = environment;
+        this.segmentFactory = segmentFactory;
+        this.reservedBytes = reservedBytes;
+    }
+
+    /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
+    CompletableFuture<Void> appendBlob(BlobId blob, byte[] data, BiConsumer<Segment, Location> onDurable) {
+        long freeBytes = environment.getDisk().getFreeBytes();
+        if (freeBytes - queuedBytes - data.length < reservedBytes) {
+            return failedFuture(LockstepException.format(
+                    ErrorCode.DISK_FULL,
+                    "log node address=%s has freeBytes=%d and keeps reservedBytes=%d",
+                    environment.getNetwork().getLocalAddress(),
+                    freeBytes,
+                    reservedBytes));
+        }
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            return failedFuture(LockstepException.format(
+                    ErrorCode.OVERLOADED,
+                    "log node address=%s has queuedBytes=%d waiting for its disk",
+                    environment.getNetwork().getLocalAddress(),
+                    queuedBytes));
+        }
+        Append append = new Append(blob, data, onDurable, new CompletableFuture<>());
+        queue.add(append);
+        queuedBytes += data.length;
+        commitQueue();
+        return append.result();
+    }
+
+    /** Seals the current segment if it is mostly garbage, so that its space can be reclaimed. */
+    void sealSparseSegment() {
+        if (!isSyncing && segment != null && segment.isMostlyGarbage()) {
+            sealSegment(segment);
+        }
+    }
+
+    private void commitQueue() {
+        if (isSyncing || queue.isEmpty()) {
+            return;
+        }
+        Segment target = segment == null ? segmentFactory.get() : segment;
+        segment = target;
+        List<Append> group = queue;
+        queue = new ArrayList<>();
+        queuedBytes = 0;
+        isSyncing = true;
+        List<Location> locations = new ArrayList<>();
+        List<CompletableFuture<Void>> operations = new ArrayList<>();
+        for (Append append : group) {
+            byte[] record = BlobFormat.encodeRecord(append.blob(), append.data());
+            long offset = target.allocateBytes(record.length);
+            locations.add(new Location(append.blob(), offset, append.data().length));
+            operations.add(environment.getDisk().write(target.getName(), offset, record));
+        }
+        operations.add(environment.getDisk().sync(target.getName()));
+        environment.whenComplete(
+                CompletableFuture.allOf(operations.toArray(CompletableFuture[]::new)),
+                _ -> finishGroup(target, group, locations),
+                failure -> failGroup(target, group, failure));
+    }
+
+    private void finishGroup(Segment target, List<Append> group, List<Location> locations) {
+        for (int index = 0; index < group.size(); index++) {
+            group.get(index).onDurable().accept(target, locations.get(index));
+        }
+        if (target.getSizeBytes() >= MAX_SEGMENT_BYTES) {
+            sealSegment(target);
+        }
+        isSyncing = false;
+        commitQueue();
+        group.forEach(append -> append.result().complete(null));
+    }
+
+    /** After a failed write or fsync the end of the file is unknown, so later blobs go to a new segment. */
+    private void failGroup(Segment target, List<Append> group, Throwable cause) {
+        sealSegment(target);
+        isSyncing = false;
+        commitQueue();
+        LockstepException refusal = LockstepException.format(
+                ErrorCode.DISK_FULL,
+                "log node address=%s cannot write file=%s: %s",
+                environment.getNetwork().getLocalAddress(),
+                target.getName(),
+                cause.getMessage());
+        group.forEach(append -> append.result().completeExceptionally(refusal));
+    }
+
+    private void sealSegment(Segment target) {
+        target.seal(environment);
+        segment = null;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.lockstep.sequencer;
+
+import dev.lockstep.transport.Address;
+import java.util.List;
+
+/**
+ * The sequencer leader's view of the cluster. After a leader change, {@code nodes} fills up as heartbeats arrive.
+ *
+ * @param latestTimestamp the newest committed timestamp
+ * @param completedTimestamp the newest timestamp that the workers have reported complete
+ * @param replayFloorTimestamp the timestamp after which a recovery replays the log
+ */
+public record ClusterStatus(
+        Address leader,
+        long latestTimestamp,
+        long completedTimestamp,
+        long replayFloorTimestamp,
+        long catalogVersion,
+        List<NodeStatus> nodes) {}

@@ -1,0 +1,43 @@
+package dev.lockstep.sequencer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.log.BlobSlice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive transactions of one producer, saved in the log.
+ *
+ * @param producer null for transactions that are not deduplicated
+ * @param firstSequence the sequence number of the first transaction, skipped or not
+ * @param transactionCount the number of transactions, including the skipped ones
+ * @param skipCount how many leading transactions were applied earlier and must be ignored
+ * @param chunks the change segments: one, or several for a single large transaction
+ */
+public record InputEntry(
+        @Nullable String producer, long firstSequence, int transactionCount, int skipCount, List<BlobSlice> chunks) {
+    public InputEntry {
+        checkArgument(
+                skipCount >= 0 && skipCount < transactionCount,
+                "skipCount=%s must be in [0, transactionCount=%s)",
+                skipCount,
+                transactionCount);
+    }
+
+    public long getFirstAppliedSequence() {
+        return firstSequence + skipCount;
+    }
+
+    public long getLastSequence() {
+        return firstSequence + transactionCount - 1;
+    }
+
+    public int getAppliedCount() {
+        return transactionCount - skipCount;
+    }
+
+    public long getSizeBytes() {
+        return chunks.stream().mapToLong(BlobSlice::length).sum();
+    }
+}

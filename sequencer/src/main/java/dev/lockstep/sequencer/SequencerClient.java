@@ -1,0 +1,232 @@
+package dev.lockstep.sequencer;
+
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.sequencer.LeaderChannel.Policy;
+import dev.lockstep.sequencer.protocol.CatalogChange;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.CatalogRequest;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchRequest;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.ProducerRequest;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's connection to the sequencers: it finds the leader, retries across failovers and sends heartbeats.
+ *
+ * <p>Create one for each node and call it on the event loop, where its futures also complete. A read that finds no
+ * leader within 10 s fails with {@code UNAVAILABLE}, and a write after 30 s with {@code OUTCOME_UNKNOWN}.
+ */
+public final class SequencerClient {
+    private final Messenger messenger;
+    private final Environment environment;
+    private final LeaderChannel channel;
+    private final SubmissionSession session;
+    private final LogClient logClient;
+    private final List<Consumer<TimestampRecord>> recordListeners = new ArrayList<>();
+    private final long incarnation;
+    private Supplier<Map<String, String>> attributes = Map::of;
+    private @Nullable Address recordSource;
+    private long completedTimestamp;
+    private @Nullable CompletableFuture<StrictTimestamp> nextStrictRead;
+    private boolean isStrictReadInFlight;
+
+    /** Joins the cluster as {@code descriptor}. {@code seeds} holds the address of at least one live sequencer. */
+    public SequencerClient(Messenger messenger, List<Address> seeds, NodeDescriptor descriptor) {
+        this(messenger, seeds);
+        environment.getScheduler().execute(() -> sendHeartbeat(descriptor));
+    }
+
+    /** Creates a client for an administrative tool, which is not a member of the cluster and cannot use the log. */
+    public SequencerClient(Messenger messenger, List<Address> seeds) {
+        this.messenger = messenger;
+        this.environment = messenger.getEnvironment();
+        this.channel = new LeaderChannel(messenger, seeds);
+        this.session = new SubmissionSession(environment, channel);
+        this.logClient = new LogClient(messenger);
+        this.incarnation = environment.getRandom().nextLong();
+        messenger.register(SequencerProtocol.RECORD, this::handleRecord);
+    }
+
+    /** Returns the node's log client, whose membership view the heartbeats keep current. */
+    public LogClient getLogClient() {
+        return logClient;
+    }
+
+    /** Returns the addresses of the sequencers, as far as they are known. */
+    public List<Address> getSequencers() {
+        return channel.getMembers();
+    }
+
+    /** Sets the source of the values that each heartbeat publishes as {@link NodeStatus#attributes}. */
+    public void setAttributes(Supplier<Map<String, String>> source) {
+        attributes = source;
+    }
+
+    /**
+     * Commits saved entries, which are valid under {@code catalogVersion}, and returns one outcome for each. Calls may be pipelined: they apply in call order and at
+     * most once, and all entries of one call share a timestamp. Nothing was applied if the failure is {@code
+     * OVERLOADED}.
+     */
+    public CompletableFuture<List<EntryOutcome>> submit(List<InputEntry> entries, long catalogVersion) {
+        return session.submit(entries, catalogVersion);
+    }
+
+    /** Returns false while {@link #submit} would be refused, so that the caller need not write the blob. */
+    public boolean isAcceptingSubmissions() {
+        return session.isAccepting();
+    }
+
+    /** Reads, linearizably, a producer's last sequence number and its entries that overlap an inclusive range. */
+    public CompletableFuture<ProducerHistory> getProducer(String producer, long fromSequence, long toSequence) {
+        return readFromLeader(SequencerProtocol.GET_PRODUCER, new ProducerRequest(producer, fromSequence, toSequence));
+    }
+
+    /** Reads the newest timestamp linearizably. Concurrent calls share one quorum read that starts after them. */
+    public CompletableFuture<StrictTimestamp> getStrictTimestamp() {
+        if (nextStrictRead == null) {
+            nextStrictRead = new CompletableFuture<>();
+        }
+        CompletableFuture<StrictTimestamp> result = nextStrictRead.copy();
+        startStrictRead();
+        return result;
+    }
+
+    /** Reads the newest catalog linearizably. */
+    public CompletableFuture<StoredCatalog> getCatalog() {
+        return readFromLeader(SequencerProtocol.GET_CATALOG, new CatalogRequest(null));
+    }
+
+    /** Reads an earlier catalog. Versions that were current within the retention period are kept, and the newest 8. */
+    public CompletableFuture<StoredCatalog> getCatalog(long version) {
+        return readFromLeader(SequencerProtocol.GET_CATALOG, new CatalogRequest(version));
+    }
+
+    /**
+     * Commits {@code bytes} as version {@code expectedVersion + 1}. Returns the timestamp at which it takes effect, or
+     * nothing if {@code expectedVersion} is not the newest version. With {@code invalidatesInput}, as when a table is dropped, later
+     * timestamps refuse the entries that were validated against an earlier version.
+     */
+    public CompletableFuture<OptionalLong> compareAndSetCatalog(
+            long expectedVersion, byte[] bytes, boolean invalidatesInput) {
+        CatalogChange change =
+                new CatalogChange(environment.getRandom().nextLong(), expectedVersion, bytes, invalidatesInput);
+        return channel.call(SequencerProtocol.CHANGE_CATALOG, () -> change, Policy.WRITE)
+                .thenApply(response ->
+                        response.timestamp() == null ? OptionalLong.empty() : OptionalLong.of(response.timestamp()));
+    }
+
+    /**
+     * Passes each new record to {@code listener} until cancelled. Records may be lost, repeated or reordered; {@link
+     * #fetchRecords} fills gaps. Each following node costs the leader one message for each timestamp.
+     */
+    public Cancellable followRecords(Consumer<TimestampRecord> listener) {
+        recordListeners.add(listener);
+        renewLease();
+        Cancellable renewal = environment
+                .getScheduler()
+                .scheduleRepeating(SequencerProtocol.LEASE_RENEWAL_INTERVAL, this::renewLease);
+        return () -> {
+            renewal.cancel();
+            recordListeners.remove(listener);
+        };
+    }
+
+    /**
+     * Returns up to {@code maxCount} committed records that follow {@code afterTimestamp} (0 for the start), possibly
+     * none. Fails with {@code TIMESTAMP_COMPACTED} if the next record is no longer retained.
+     */
+    public CompletableFuture<List<TimestampRecord>> fetchRecords(long afterTimestamp, int maxCount) {
+        return readFromLeader(SequencerProtocol.FETCH_RECORDS, new FetchRequest(afterTimestamp, maxCount))
+                .thenApply(FetchResponse::records);
+    }
+
+    /** Reports that the workers have completed {@code timestamp}. Only the reports of following nodes pace the leader. */
+    public void reportProgress(long timestamp) {
+        completedTimestamp = Math.max(completedTimestamp, timestamp);
+        if (recordSource != null && !recordListeners.isEmpty()) {
+            messenger.send(recordSource, SequencerProtocol.PROGRESS, new Progress(completedTimestamp));
+        }
+    }
+
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return readFromLeader(SequencerProtocol.GET_STATUS, new Empty());
+    }
+
+    /** Starts moving a log node's blobs to the others. It may be stopped once its state is {@code DRAINED}. */
+    public CompletableFuture<Void> drainLogNode(Address node) {
+        return channel.call(SequencerProtocol.DRAIN_LOG_NODE, () -> node, Policy.WRITE)
+                .thenAccept(_ -> {});
+    }
+
+    CompletableFuture<GarbageFence> getGarbageFence() {
+        return channel.call(SequencerProtocol.GET_GARBAGE_FENCE, Empty::new, Policy.BACKGROUND);
+    }
+
+    private <Q, R> CompletableFuture<R> readFromLeader(RpcType<Q, R> type, Q request) {
+        return channel.call(type, () -> request, Policy.READ);
+    }
+
+    private void startStrictRead() {
+        CompletableFuture<StrictTimestamp> read = nextStrictRead;
+        if (read == null || isStrictReadInFlight) {
+            return;
+        }
+        nextStrictRead = null;
+        isStrictReadInFlight = true;
+        CompletableFuture<StrictTimestamp> response = readFromLeader(
+                        SequencerProtocol.GET_STRICT_TIMESTAMP, new Empty())
+                .whenComplete((_, _) -> {
+                    isStrictReadInFlight = false;
+                    startStrictRead();
+                });
+        environment.whenComplete(response, read::complete, read::completeExceptionally);
+    }
+
+    private void renewLease() {
+        messenger.multicast(channel.getMembers(), SequencerProtocol.FOLLOW_RECORDS, new Progress(completedTimestamp));
+    }
+
+    private void handleRecord(Address source, TimestampRecord record) {
+        recordSource = source;
+        List.copyOf(recordListeners).forEach(listener -> listener.accept(record));
+    }
+
+    private void sendHeartbeat(NodeDescriptor descriptor) {
+        Supplier<Heartbeat> heartbeat = () -> new Heartbeat(
+                descriptor, incarnation, logClient.getPlacement().getView().version(), attributes.get());
+        environment.whenComplete(
+                channel.call(SequencerProtocol.HEARTBEAT, heartbeat, Policy.BACKGROUND),
+                response -> {
+                    applyHeartbeatResponse(response);
+                    Duration interval = Duration.ofMillis(response.intervalMillis());
+                    environment.getScheduler().schedule(interval, () -> sendHeartbeat(descriptor));
+                },
+                _ -> sendHeartbeat(descriptor));
+    }
+
+    private void applyHeartbeatResponse(HeartbeatResponse response) {
+        channel.setMembers(response.members());
+        logClient.updateUptime(response.uptimeMillis());
+        if (response.logView() != null) {
+            logClient.updateView(response.logView());
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package dev.lockstep.sequencer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Throwables;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.leader.Leadership;
+import dev.lockstep.sequencer.leader.RecordFollowers;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
+import dev.lockstep.sequencer.raft.RaftReplica;
+import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.microraft.exception.RaftException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The entry point of a sequencer process: one member of the Raft group that orders saved input into timestamps.
+ *
+ * <p>Create and call it on the event loop. The state that its getters return is committed; it is the newest only while
+ * {@link #isLeader} holds.
+ */
+public final class SequencerNode {
+    /** The heartbeat attribute that is {@code true} once the member can make up for the loss of another's disk. */
+    public static final String CAUGHT_UP_ATTRIBUTE = "caught_up";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SequencerNode.class);
+
+    private final Messenger messenger;
+    private final SequencerConfiguration configuration;
+    private final SequencerState state = new SequencerState();
+    private final RecordFollowers followers;
+    private final SequencerClient client;
+    private @Nullable RaftReplica replica;
+    private @Nullable Leadership leadership;
+
+    /** Starts the member. A new group forms by itself once all configured members run with empty disks. */
+    public SequencerNode(Messenger messenger, SequencerConfiguration configuration, NodeDescriptor descriptor) {
+        Environment environment = messenger.getEnvironment();
+        this.messenger = messenger;
+        this.configuration = configuration;
+        this.followers = new RecordFollowers(messenger);
+        this.client = new SequencerClient(messenger, configuration.members(), descriptor);
+        client.setAttributes(() -> Map.of(CAUGHT_UP_ATTRIBUTE, String.valueOf(isCaughtUp())));
+        registerMemberHandlers();
+        registerWriteHandlers();
+        registerReadHandlers();
+        registerMetrics(environment.getMetrics());
+        environment.whenComplete(
+                RaftReplica.start(messenger, configuration, state, this::getLeadership),
+                started -> replica = started,
+                environment::halt);
+    }
+
+    /** Returns this process's own client. */
+    public SequencerClient getClient() {
+        return client;
+    }
+
+    public boolean isLeader() {
+        return getLeadership() != null;
+    }
+
+    /** Returns whether this member has passed the restart gate and holds everything that the others had at its start. */
+    public boolean isCaughtUp() {
+        return replica != null && replica.isCaughtUp();
+    }
+
+    public long getLatestTimestamp() {
+        return state.getLatestTimestamp();
+    }
+
+    public WorkerState getWorkerState() {
+        return state.getWorkerState();
+    }
+
+    /** Returns the nodes that have sent a heartbeat during this term, or none if this member does not lead. */
+    public List<NodeStatus> getNodes() {
+        Leadership leader = getLeadership();
+        return leader == null ? List.of() : leader.getNodes();
+    }
+
+    /**
+     * Commits {@code next}, whose version must be the current one plus 1. The result is false if it is not, if the replay
+     * floor would decrease, or if a newly listed blob may be garbage. After a failure, the outcome is unknown.
+     */
+    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next) {
+        Leadership leader = getLeadership();
+        return leader == null
+                ? failedFuture(new LockstepException(ErrorCode.UNAVAILABLE, "this sequencer is not the leader"))
+                : leader.compareAndSetWorkerState(next);
+    }
+
+    /** Sets the checkpoint flag on the next record, unless this member loses the leadership first. */
+    public void requestCheckpoint() {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.getIssuer().requestCheckpoint();
+        }
+    }
+
+    /** Returns the current term's leadership, starting or ending it as Raft requires. */
+    private @Nullable Leadership getLeadership() {
+        int term = replica == null ? 0 : replica.getLeaderTerm();
+        if (leadership != null && leadership.getTerm() != term) {
+            LOGGER.info("This sequencer no longer leads term={}", leadership.getTerm());
+            leadership.endTerm();
+            leadership = null;
+        }
+        if (leadership == null && term != 0) {
+            LOGGER.info("This sequencer leads term={} from timestamp={}", term, state.getLatestTimestamp());
+            leadership = new Leadership(messenger, configuration, requireNonNull(replica), state, followers);
+        }
+        return leadership;
+    }
+
+    private void registerMemberHandlers() {
+        messenger.register(SequencerProtocol.FIND_LEADER, (_, _) -> {
+            Leadership leader = getLeadership();
+            List<Address> members = replica == null ? List.of() : replica.getMembers();
+            return completedFuture(new LeaderStatus(leader != null, leader == null ? 0 : leader.getTerm(), members));
+        });
+        messenger.register(SequencerProtocol.PROGRESS, (_, progress) -> handleProgress(progress));
+        messenger.register(SequencerProtocol.FOLLOW_RECORDS, (source, progress) -> {
+            followers.renewLease(source);
+            handleProgress(progress);
+        });
+        messenger.register(
+                SequencerProtocol.HEARTBEAT,
+                (source, heartbeat) ->
+                        callLeader(leader -> completedFuture(leader.handleHeartbeat(source, heartbeat))));
+    }
+
+    private void registerWriteHandlers() {
+        serve(
+                SequencerProtocol.SUBMIT,
+                (leader, submission) -> leader.getIssuer().submitInput(submission));
+        serve(
+                SequencerProtocol.CHANGE_CATALOG,
+                (leader, change) -> leader.getIssuer().changeCatalog(change));
+        serve(
+                SequencerProtocol.DRAIN_LOG_NODE,
+                (leader, node) -> leader.drainLogNode(node).thenApply(_ -> new Empty()));
+    }
+
+    private void registerReadHandlers() {
+        serve(
+                SequencerProtocol.GET_STRICT_TIMESTAMP,
+                (leader, _) -> leader.readLinearizably(() -> new StrictTimestamp(
+                        state.getLatestTimestamp(),
+                        state.getCatalogs().getNewest().version())));
+        serve(
+                SequencerProtocol.GET_CATALOG,
+                (leader, request) -> leader.readLinearizably(() -> request.version() == null
+                        ? state.getCatalogs().getNewest()
+                        : state.getCatalogs().getCatalog(request.version())));
+        serve(
+                SequencerProtocol.GET_PRODUCER,
+                (leader, request) -> leader.readLinearizably(
+                        () -> state.readProducer(request.producer(), request.fromSequence(), request.toSequence())));
+        serve(
+                SequencerProtocol.FETCH_RECORDS,
+                (_, request) -> completedFuture(
+                        new FetchResponse(state.readRecords(request.afterTimestamp(), request.maxCount()))));
+        serve(SequencerProtocol.GET_GARBAGE_FENCE, (_, _) -> completedFuture(state.getGarbageFence()));
+        serve(SequencerProtocol.GET_STATUS, (leader, _) -> completedFuture(leader.getClusterStatus()));
+    }
+
+    private void registerMetrics(MeterRegistry metrics) {
+        metrics.gauge("lockstep.sequencer.timestamp", state, SequencerState::getLatestTimestamp);
+        metrics.gauge("lockstep.sequencer.retained.bytes", state, SequencerState::getRetainedRecordBytes);
+    }
+
+    private void handleProgress(Progress progress) {
+        followers.recordProgress(progress.timestamp());
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.getIssuer().issueWhenDue();
+        }
+    }
+
+    private <Q, R> void serve(RpcType<Q, R> type, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
+        messenger.register(type, (_, request) -> callLeader(leader -> handler.apply(leader, request)));
+    }
+
+    /** Gives no answer unless this member leads until the end of the request; the client then looks for the leader. */
+    private <R> CompletableFuture<R> callLeader(Function<Leadership, CompletableFuture<R>> handler) {
+        Leadership leader = getLeadership();
+        if (leader == null) {
+            return new CompletableFuture<>();
+        }
+        return handler.apply(leader)
+                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof RaftException
+                        ? new CompletableFuture<>()
+                        : failedFuture(failure));
+    }
+}

@@ -1,0 +1,18 @@
+package dev.lockstep.sequencer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that happens at one timestamp. The records form a chain in which the first has previous timestamp 0.
+ *
+ * @param entries the input, in the order in which it applies
+ * @param catalog the catalog version that was committed at this timestamp, if any
+ * @param checkpoint whether the workers checkpoint their state at the end of this timestamp
+ */
+public record TimestampRecord(
+        long timestamp,
+        long previousTimestamp,
+        List<InputEntry> entries,
+        @Nullable StoredCatalog catalog,
+        boolean checkpoint) {}

@@ -1,0 +1,143 @@
+package dev.lockstep.sequencer.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Sets;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.LogMember;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
+import dev.lockstep.sequencer.raft.RaftReplica;
+import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.sequencer.state.Command.UpdateLogView;
+import dev.lockstep.sequencer.state.Command.UpdateWorkerState;
+import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What a sequencer does, and keeps in memory, while it leads one term. Requests pending at its end get no answer. */
+public final class Leadership {
+    private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(200);
+
+    private final Messenger messenger;
+    private final SequencerConfiguration configuration;
+    private final RaftReplica replica;
+    private final SequencerState state;
+    private final RecordFollowers followers;
+    private final int term;
+    private final TimestampIssuer issuer;
+    private final NodeDirectory directory;
+    private final Cancellable membershipTimer;
+    private CompletableFuture<Boolean> viewUpdate = completedFuture(true);
+
+    public Leadership(
+            Messenger messenger,
+            SequencerConfiguration configuration,
+            RaftReplica replica,
+            SequencerState state,
+            RecordFollowers followers) {
+        Environment environment = messenger.getEnvironment();
+        this.messenger = messenger;
+        this.configuration = configuration;
+        this.replica = replica;
+        this.state = state;
+        this.followers = followers;
+        this.term = replica.getLeaderTerm();
+        this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers);
+        this.directory = new NodeDirectory(environment.getClock());
+        this.membershipTimer =
+                environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateLogMembers);
+        environment.getScheduler().execute(issuer::issueWhenDue);
+    }
+
+    public int getTerm() {
+        return term;
+    }
+
+    public TimestampIssuer getIssuer() {
+        return issuer;
+    }
+
+    public void endTerm() {
+        membershipTimer.cancel();
+    }
+
+    /** Evaluates {@code read} on a state that includes everything committed before this call. */
+    public <T> CompletableFuture<T> readLinearizably(Supplier<T> read) {
+        return replica.confirmLeadership().thenApply(_ -> read.get());
+    }
+
+    public HeartbeatResponse handleHeartbeat(Address source, Heartbeat heartbeat) {
+        directory.recordHeartbeat(source, heartbeat);
+        LogView view = state.getLogView();
+        return new HeartbeatResponse(
+                heartbeat.logViewVersion() < view.version() ? view : null,
+                state.getUptimeMillis(),
+                directory.getIntervalMillis(),
+                replica.getMembers());
+    }
+
+    public List<NodeStatus> getNodes() {
+        return directory.getNodes().stream()
+                .map(node -> LogMembership.addDrainState(state.getLogView(), node))
+                .toList();
+    }
+
+    public ClusterStatus getClusterStatus() {
+        return new ClusterStatus(
+                messenger.getLocalAddress(),
+                state.getLatestTimestamp(),
+                followers.getCompletedTimestamp(),
+                state.getWorkerState().replayFloorTimestamp(),
+                state.getCatalogs().getNewest().version(),
+                getNodes());
+    }
+
+    /** Retries if a concurrent membership change is committed first. */
+    public CompletableFuture<Boolean> drainLogNode(Address node) {
+        return commitLogMembers(LogMembership.drainMember(state.getLogView(), node))
+                .thenCompose(isApplied -> isApplied ? completedFuture(true) : drainLogNode(node));
+    }
+
+    /** Replicates only the difference between the current and the next list of live blobs. */
+    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next) {
+        WorkerState current = state.getWorkerState();
+        if (next.version() != current.version() + 1) {
+            return completedFuture(false);
+        }
+        Set<BlobId> currentBlobs = new LinkedHashSet<>(current.liveBlobs());
+        Set<BlobId> nextBlobs = new LinkedHashSet<>(next.liveBlobs());
+        return replica.replicateCommand(Command.CODEC.encode(new UpdateWorkerState(
+                current.version(),
+                next.value(),
+                next.replayFloorTimestamp(),
+                List.copyOf(Sets.difference(nextBlobs, currentBlobs)),
+                List.copyOf(Sets.difference(currentBlobs, nextBlobs)))));
+    }
+
+    private void updateLogMembers() {
+        List<LogMember> members =
+                LogMembership.computeMembers(state.getLogView(), directory, configuration.logNodeTimeout());
+        if (viewUpdate.isDone() && !members.equals(state.getLogView().members())) {
+            viewUpdate = commitLogMembers(members);
+        }
+    }
+
+    private CompletableFuture<Boolean> commitLogMembers(List<LogMember> members) {
+        LogView next = new LogView(state.getLogView().version() + 1, configuration.logCopyCount(), members);
+        return replica.replicateCommand(Command.CODEC.encode(new UpdateLogView(next)));
+    }
+}

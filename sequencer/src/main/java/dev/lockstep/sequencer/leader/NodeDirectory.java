@@ -1,0 +1,67 @@
+package dev.lockstep.sequencer.leader;
+
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The last heartbeat of each node, which the leader alone keeps in memory.
+ *
+ * <p>The heartbeat interval grows with the cluster, so the leader receives at most 200 heartbeats a second.
+ */
+final class NodeDirectory {
+    private static final long MIN_INTERVAL_MILLIS = 500;
+    private static final long INTERVAL_MILLIS_PER_NODE = 5;
+    private static final int MISSED_HEARTBEAT_LIMIT = 4;
+    private static final long FORGET_MILLIS = Duration.ofHours(1).toMillis();
+
+    private record Entry(Heartbeat heartbeat, long receivedMillis) {}
+
+    private final Clock clock;
+    private final long startMillis;
+    private final NavigableMap<Address, Entry> entries = new TreeMap<>();
+
+    NodeDirectory(Clock clock) {
+        this.clock = clock;
+        this.startMillis = clock.getMonotonicMillis();
+    }
+
+    void recordHeartbeat(Address node, Heartbeat heartbeat) {
+        entries.put(node, new Entry(heartbeat, clock.getMonotonicMillis()));
+    }
+
+    long getIntervalMillis() {
+        return Math.max(MIN_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_NODE * entries.size());
+    }
+
+    /** Returns the time since the node's last heartbeat, or since the start of the term if there was none. */
+    long getSilenceMillis(Address node) {
+        Entry entry = entries.get(node);
+        return clock.getMonotonicMillis() - (entry == null ? startMillis : entry.receivedMillis());
+    }
+
+    /** Returns the nodes in address order, each {@code UP} or {@code DOWN}. */
+    List<NodeStatus> getNodes() {
+        entries.keySet().removeIf(node -> getSilenceMillis(node) > FORGET_MILLIS);
+        List<NodeStatus> nodes = new ArrayList<>();
+        entries.forEach((node, entry) -> {
+            long silenceMillis = getSilenceMillis(node);
+            boolean isUp = silenceMillis <= MISSED_HEARTBEAT_LIMIT * getIntervalMillis();
+            Heartbeat heartbeat = entry.heartbeat();
+            nodes.add(new NodeStatus(
+                    node,
+                    heartbeat.descriptor(),
+                    heartbeat.incarnation(),
+                    isUp ? NodeStatus.State.UP : NodeStatus.State.DOWN,
+                    silenceMillis,
+                    heartbeat.attributes()));
+        });
+        return nodes;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.lockstep.sequencer.leader;
+
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The nodes that hold a lease on new records, and the newest timestamp that any of them has completed. */
+public final class RecordFollowers {
+    private static final long LEASE_MILLIS = 4 * SequencerProtocol.LEASE_RENEWAL_INTERVAL.toMillis();
+
+    private final Messenger messenger;
+    private final Map<Address, Long> leaseEndMillis = new LinkedHashMap<>();
+    private long completedTimestamp;
+
+    public RecordFollowers(Messenger messenger) {
+        this.messenger = messenger;
+    }
+
+    public void renewLease(Address follower) {
+        leaseEndMillis.put(follower, getNowMillis() + LEASE_MILLIS);
+    }
+
+    public void recordProgress(long timestamp) {
+        completedTimestamp = Math.max(completedTimestamp, timestamp);
+    }
+
+    long getCompletedTimestamp() {
+        return completedTimestamp;
+    }
+
+    void publishRecord(TimestampRecord record) {
+        long nowMillis = getNowMillis();
+        leaseEndMillis.values().removeIf(endMillis -> endMillis < nowMillis);
+        messenger.multicast(leaseEndMillis.keySet(), SequencerProtocol.RECORD, record);
+    }
+
+    private long getNowMillis() {
+        return messenger.getEnvironment().getClock().getMonotonicMillis();
+    }
+}

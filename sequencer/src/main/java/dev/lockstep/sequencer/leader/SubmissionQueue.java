@@ -1,0 +1,111 @@
+package dev.lockstep.sequencer.leader;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.SubmissionResponse;
+import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.transport.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** The submissions that wait for a timestamp, ordered within each session. Resent ones share the first one's result. */
+final class SubmissionQueue {
+    /** A client has given up on a submission after this long. */
+    private static final long EXPIRY_MILLIS = 30_000;
+
+    private static final int MAX_ENTRIES_PER_TIMESTAMP = 16_384;
+
+    private record Pending(Submission submission, long receivedMillis, CompletableFuture<SubmissionResponse> result) {}
+
+    private final SequencerState state;
+    private final Clock clock;
+    private final Map<Long, NavigableMap<Long, Pending>> sessions = new LinkedHashMap<>();
+
+    SubmissionQueue(SequencerState state, Clock clock) {
+        this.state = state;
+        this.clock = clock;
+    }
+
+    CompletableFuture<SubmissionResponse> addSubmission(Submission submission) {
+        List<EntryOutcome> outcomes = state.getSessions().getOutcomes(submission);
+        if (outcomes != null) {
+            return completedFuture(new SubmissionResponse(outcomes));
+        }
+        if (submission.number() < state.getSessions().getNextNumber(submission)) {
+            return failedFuture(LockstepException.format(
+                    ErrorCode.OUTCOME_UNKNOWN, "the outcome of submission number=%d has expired", submission.number()));
+        }
+        NavigableMap<Long, Pending> session = sessions.computeIfAbsent(submission.sessionId(), _ -> new TreeMap<>());
+        session.headMap(submission.firstPendingNumber()).clear();
+        Pending earlier = session.get(submission.number());
+        CompletableFuture<SubmissionResponse> result = earlier == null ? new CompletableFuture<>() : earlier.result();
+        session.put(submission.number(), new Pending(submission, clock.getMonotonicMillis(), result));
+        return result;
+    }
+
+    /** Returns whether some submission is next in its session's order. */
+    boolean hasReadySubmission() {
+        return sessions.values().stream().anyMatch(this::isReady);
+    }
+
+    /** Selects ready submissions from the sessions in turn, until they reach {@code maxBytes} of input. */
+    List<Submission> selectSubmissions(long maxBytes) {
+        Deque<Submission> heads = sessions.values().stream()
+                .filter(this::isReady)
+                .map(session -> session.firstEntry().getValue().submission())
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        List<Submission> selected = new ArrayList<>();
+        long sizeBytes = 0;
+        int entryCount = 0;
+        while (!heads.isEmpty() && sizeBytes < maxBytes && entryCount < MAX_ENTRIES_PER_TIMESTAMP) {
+            Submission submission = heads.removeFirst();
+            selected.add(submission);
+            sizeBytes += submission.getSizeBytes();
+            entryCount += submission.entries().size();
+            // Reinserting the session lets the sessions that were cut off go first next time.
+            NavigableMap<Long, Pending> session = requireNonNull(sessions.remove(submission.sessionId()));
+            sessions.put(submission.sessionId(), session);
+            Pending next = session.get(submission.number() + 1);
+            if (next != null) {
+                heads.addLast(next.submission());
+            }
+        }
+        return selected;
+    }
+
+    /** Answers the submissions that are now applied, and forgets the abandoned ones. */
+    void completeSubmissions() {
+        long expiredMillis = clock.getMonotonicMillis() - EXPIRY_MILLIS;
+        for (NavigableMap<Long, Pending> session : sessions.values()) {
+            session.values().removeIf(pending -> {
+                Submission submission = pending.submission();
+                List<EntryOutcome> outcomes = state.getSessions().getOutcomes(submission);
+                if (outcomes != null) {
+                    pending.result().complete(new SubmissionResponse(outcomes));
+                }
+                return submission.number() < state.getSessions().getNextNumber(submission)
+                        || pending.receivedMillis() < expiredMillis;
+            });
+        }
+        sessions.values().removeIf(Map::isEmpty);
+    }
+
+    private boolean isReady(NavigableMap<Long, Pending> session) {
+        Submission first = session.firstEntry().getValue().submission();
+        return first.number() == state.getSessions().getNextNumber(first);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.lockstep.sequencer.protocol;
+
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.sequencer.StrictTimestamp;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.MessageType;
+import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages between clients and sequencers. Only the leader answers requests, except {@link #FIND_LEADER}; the other
+ * members stay silent, and every request is idempotent.
+ */
+public final class SequencerProtocol {
+    /** Whether the answering member leads in {@code term}, and the current addresses of the group. */
+    public record LeaderStatus(boolean isLeader, int term, List<Address> members) {}
+
+    /** Announces a node, which knows version {@code logViewVersion} of the log membership. */
+    public record Heartbeat(
+            NodeDescriptor descriptor, long incarnation, long logViewVersion, Map<String, String> attributes) {}
+
+    /** Carries the log view only if the node's is outdated. The next heartbeat is due in {@code intervalMillis}. */
+    public record HeartbeatResponse(
+            @Nullable LogView logView, long uptimeMillis, long intervalMillis, List<Address> members) {}
+
+    /** One outcome for each entry of a submission. */
+    public record SubmissionResponse(List<EntryOutcome> outcomes) {}
+
+    /** The timestamp at which a catalog change took effect, or null if the expected version was outdated. */
+    public record CatalogChangeResponse(@Nullable Long timestamp) {}
+
+    /** Asks for one catalog version, or for the newest if {@code version} is null. */
+    public record CatalogRequest(@Nullable Long version) {}
+
+    /** Asks for a producer's entries that overlap an inclusive range of sequence numbers. */
+    public record ProducerRequest(String producer, long fromSequence, long toSequence) {}
+
+    /** Asks for the records that follow {@code afterTimestamp}. */
+    public record FetchRequest(long afterTimestamp, int maxCount) {}
+
+    /** Consecutive records. */
+    public record FetchResponse(List<TimestampRecord> records) {}
+
+    /** The newest timestamp that the sender has completed. */
+    public record Progress(long timestamp) {}
+
+    public static final RpcType<Empty, LeaderStatus> FIND_LEADER =
+            RpcType.of(200, Lane.LIVE, Empty.class, LeaderStatus.class);
+    public static final RpcType<Heartbeat, HeartbeatResponse> HEARTBEAT =
+            RpcType.of(201, Lane.LIVE, Heartbeat.class, HeartbeatResponse.class);
+    public static final RpcType<Submission, SubmissionResponse> SUBMIT =
+            RpcType.of(202, Lane.LIVE, Submission.class, SubmissionResponse.class);
+    public static final RpcType<CatalogChange, CatalogChangeResponse> CHANGE_CATALOG =
+            RpcType.of(203, Lane.LIVE, CatalogChange.class, CatalogChangeResponse.class);
+    public static final RpcType<CatalogRequest, StoredCatalog> GET_CATALOG =
+            RpcType.of(204, Lane.LIVE, CatalogRequest.class, StoredCatalog.class);
+    public static final RpcType<Empty, StrictTimestamp> GET_STRICT_TIMESTAMP =
+            RpcType.of(205, Lane.LIVE, Empty.class, StrictTimestamp.class);
+    public static final RpcType<ProducerRequest, ProducerHistory> GET_PRODUCER =
+            RpcType.of(206, Lane.LIVE, ProducerRequest.class, ProducerHistory.class);
+    public static final RpcType<FetchRequest, FetchResponse> FETCH_RECORDS =
+            RpcType.of(207, Lane.LIVE, FetchRequest.class, FetchResponse.class);
+    public static final RpcType<Empty, GarbageFence> GET_GARBAGE_FENCE =
+            RpcType.of(208, Lane.BULK, Empty.class, GarbageFence.class);
+    public static final RpcType<Empty, ClusterStatus> GET_STATUS =
+            RpcType.of(209, Lane.LIVE, Empty.class, ClusterStatus.class);
+    public static final RpcType<Address, Empty> DRAIN_LOG_NODE = RpcType.of(210, Lane.LIVE, Address.class, Empty.class);
+
+    /** Renews the sender's lease on {@link #RECORD} messages. Sent to every member, so that a new leader knows it. */
+    public static final MessageType<Progress> FOLLOW_RECORDS = MessageType.of(220, Lane.LIVE, Progress.class);
+
+    public static final MessageType<Progress> PROGRESS = MessageType.of(221, Lane.LIVE, Progress.class);
+    public static final MessageType<TimestampRecord> RECORD = MessageType.of(222, Lane.LIVE, TimestampRecord.class);
+
+    /** The interval at which a follower of the records renews its lease. */
+    public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);
+
+    private SequencerProtocol() {}
+}

@@ -1,0 +1,103 @@
+package dev.lockstep.sequencer.raft;
+
+import dev.lockstep.sequencer.raft.RaftProtocol.Append;
+import dev.lockstep.sequencer.raft.RaftProtocol.AppendFailure;
+import dev.lockstep.sequencer.raft.RaftProtocol.Body;
+import dev.lockstep.sequencer.raft.RaftProtocol.Candidacy;
+import dev.lockstep.sequencer.raft.RaftProtocol.Envelope;
+import dev.lockstep.sequencer.raft.RaftProtocol.Install;
+import dev.lockstep.sequencer.raft.RestartGate.Admission;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+
+/**
+ * An admitted member's Raft messages. It enforces the rules of the {@link RestartGate} on them and holds each response
+ * back until the state that it reports is durable.
+ */
+final class RaftPeers implements Transport {
+    private final Messenger messenger;
+    private final RaftStorage storage;
+    private final MemberSamples samples;
+    private final Admission admission;
+
+    RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, Admission admission) {
+        this.messenger = messenger;
+        this.storage = storage;
+        this.samples = samples;
+        this.admission = admission;
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        Body body = RaftModels.convertMessage(message);
+        if (body instanceof Append || body instanceof Install) {
+            sendEnvelope((Member) target, message.getTerm(), body);
+        } else if (!isBelowFloor(body)) {
+            storage.runWhenDurable(() -> sendEnvelope((Member) target, message.getTerm(), body));
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    /** Passes on a message, unless its sender or its addressee is an earlier process. Its roster is already merged. */
+    void receiveEnvelope(RaftNodeImpl node, RaftModels models, Address source, Envelope envelope) {
+        int senderIndex = envelope.roster().getAddresses().indexOf(source);
+        if (senderIndex < 0
+                || !isCurrent(envelope.roster(), senderIndex)
+                || !isCurrent(envelope.roster(), admission.member().index())
+                || isBelowFloor(envelope.body())) {
+            return;
+        }
+        Member sender = new Member(senderIndex);
+        samples.addSample(sender, envelope.wallMillis(), envelope.syncMillis());
+        LeaderState leader = node.state().leaderState();
+        if (leader != null
+                && envelope.body() instanceof AppendFailure
+                && envelope.term() == node.state().term()) {
+            // MicroRaft would search for the end of the follower's log by one entry for each round trip.
+            FollowerState follower = leader.getFollowerState(sender);
+            follower.nextIndex(
+                    Math.min(follower.nextIndex(), Math.max(follower.matchIndex(), envelope.lastLogIndex()) + 1));
+        }
+        node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
+    }
+
+    /** Discards the acknowledgments and the vote of a restarted peer. MicroRaft has no public API for this. */
+    static void discardContributions(RaftNodeImpl node, Member peer) {
+        LeaderState leader = node.state().leaderState();
+        if (leader != null) {
+            FollowerState follower = leader.getFollowerState(peer);
+            follower.matchIndex(0);
+            follower.resetRequestBackoff();
+        } else if (node.state().role() == RaftRole.CANDIDATE) {
+            node.toFollower(node.state().term());
+        }
+    }
+
+    private boolean isCurrent(Roster roster, int index) {
+        return roster.getIncarnation(index)
+                .equals(storage.getMetadata().roster().getIncarnation(index));
+    }
+
+    private boolean isBelowFloor(Body body) {
+        return body instanceof Candidacy candidacy && candidacy.position().isBelow(admission.floor());
+    }
+
+    private void sendEnvelope(Member target, int term, Body body) {
+        Roster roster = storage.getMetadata().roster();
+        long wallMillis = messenger.getEnvironment().getClock().getWallMillis();
+        Envelope envelope = new Envelope(
+                roster, term, storage.getLastPosition().index(), wallMillis, storage.getSyncMillis(), body);
+        messenger.send(roster.getIncarnation(target.index()).address(), RaftProtocol.ENVELOPE, envelope);
+    }
+}

@@ -1,0 +1,50 @@
+package dev.lockstep.sequencer.raft;
+
+import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.MessageType;
+import dev.lockstep.transport.rpc.RpcType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between sequencers: MicroRaft's, in an envelope, and the restart gate's probe. */
+final class RaftProtocol {
+    /** A Raft message together with what every member tells the others about itself. */
+    record Envelope(Roster roster, int term, long lastLogIndex, long wallMillis, long syncMillis, Body body) {}
+
+    sealed interface Body {}
+
+    /** MicroRaft's sequence numbers for quorum reads and for flow control, which a response echoes. */
+    record Round(long queryNumber, long flowControlNumber) {}
+
+    record Append(LogPosition previous, long commitIndex, List<Entry> entries, Round round) implements Body {}
+
+    record AppendSuccess(long lastLogIndex, Round round) implements Body {}
+
+    record AppendFailure(long expectedNextIndex, Round round) implements Body {}
+
+    /** Announces a snapshot, or carries one of its chunks. */
+    record Install(
+            boolean isFromLeader,
+            LogPosition position,
+            int chunkCount,
+            int chunkIndex,
+            byte @Nullable [] chunk,
+            List<Member> holders,
+            Round round)
+            implements Body {}
+
+    record ChunkRequest(long snapshotIndex, int chunkIndex, Round round) implements Body {}
+
+    record Candidacy(boolean isPreVote, boolean isSticky, LogPosition position) implements Body {}
+
+    record Ballot(boolean isPreVote, boolean isGranted) implements Body {}
+
+    /** A member's durable state. It is {@code isRebuilding} from a start with an empty disk until it has caught up. */
+    record ProbeResponse(Roster roster, int term, LogPosition position, boolean isRebuilding) {}
+
+    static final MessageType<Envelope> ENVELOPE = MessageType.of(250, Lane.LIVE, Envelope.class);
+    static final RpcType<Roster, ProbeResponse> PROBE = RpcType.of(251, Lane.LIVE, Roster.class, ProbeResponse.class);
+
+    private RaftProtocol() {}
+}

@@ -1,0 +1,261 @@
+package dev.lockstep.sequencer.raft;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Frame;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Header;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Metadata;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
+import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Environment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's durable Raft state: an append-only log file, which is rewritten after each snapshot, and a snapshot file.
+ *
+ * <p>Changes return at once and are group committed in the background; whatever depends on them goes through {@link
+ * #runWhenDurable}. A damaged file is read up to the damage, which the {@link RestartGate} makes as safe as any other
+ * old disk. A failed write is retried, so a member with a full disk is silent until there is space again.
+ */
+final class RaftStorage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftStorage.class);
+    private static final String LOG_FILE = "raft-log";
+    private static final String SNAPSHOT_FILE = "raft-snapshot";
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_WAITER_COUNT = 4_096;
+
+    private record Waiter(long changeCount, Runnable action) {}
+
+    private final Environment environment;
+    private final Disk disk;
+    private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+    private final List<Frame> unwrittenFrames = new ArrayList<>();
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
+    private final Deque<Runnable> idleActions = new ArrayDeque<>();
+    private Metadata metadata = new Metadata(Roster.EMPTY, 0, null);
+    private @Nullable Snapshot snapshot;
+    private long changeCount;
+    private long durableChangeCount;
+    private long logSizeBytes;
+    private boolean isRewriteNeeded = true;
+    private boolean isWriting;
+    private int installingSnapshotCount;
+    private long syncMillis;
+
+    private RaftStorage(Environment environment) {
+        this.environment = environment;
+        this.disk = environment.getDisk();
+    }
+
+    static CompletableFuture<RaftStorage> open(Environment environment) {
+        RaftStorage storage = new RaftStorage(environment);
+        return storage.loadFile(SNAPSHOT_FILE)
+                .thenCompose(_ -> storage.loadFile(LOG_FILE))
+                .thenApply(_ -> {
+                    storage.discardUnreachableEntries();
+                    // What was read may not be durable yet, if only the process crashed.
+                    storage.recordChange();
+                    return storage;
+                });
+    }
+
+    Metadata getMetadata() {
+        return metadata;
+    }
+
+    @Nullable
+    Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    Collection<Entry> getEntries() {
+        return entries.values();
+    }
+
+    LogPosition getLastPosition() {
+        LogPosition base = getSnapshotPosition();
+        Entry last = entries.isEmpty() ? null : entries.lastEntry().getValue();
+        return last == null || last.index() <= base.index() ? base : new LogPosition(last.term(), last.index());
+    }
+
+    /** Returns the recent duration of a write and its fsync. */
+    long getSyncMillis() {
+        return syncMillis;
+    }
+
+    void saveRoster(Roster roster) {
+        metadata = new Metadata(roster, metadata.term(), metadata.vote());
+        appendFrame(metadata);
+    }
+
+    void saveTerm(int term, @Nullable Member vote) {
+        metadata = new Metadata(metadata.roster(), term, vote);
+        appendFrame(metadata);
+    }
+
+    void appendEntry(Entry entry) {
+        entries.put(entry.index(), entry);
+        appendFrame(entry);
+    }
+
+    void truncateEntries(long firstIndex) {
+        entries.tailMap(firstIndex).clear();
+        appendFrame(new Truncation(firstIndex));
+    }
+
+    /** Saves a snapshot. One that only summarizes the local log delays nothing; one from the leader delays all changes. */
+    void saveSnapshot(Snapshot next) {
+        Entry last = entries.get(next.position().index());
+        boolean isInstalled = last == null || last.term() != next.position().term();
+        snapshot = next;
+        if (isInstalled) {
+            installingSnapshotCount++;
+            recordChange();
+        }
+        writeSnapshot(isInstalled);
+    }
+
+    /** Runs {@code action} once the changes so far are durable, or drops it if the disk is far behind. */
+    void runWhenDurable(Runnable action) {
+        if (durableChangeCount == changeCount) {
+            action.run();
+        } else if (waiters.size() < MAX_WAITER_COUNT) {
+            waiters.add(new Waiter(changeCount, action));
+        }
+    }
+
+    /** Runs {@code action}, never inline, at a moment when every change is durable. */
+    void runWhenIdle(Runnable action) {
+        idleActions.add(action);
+        environment.getScheduler().execute(this::runIdleActions);
+    }
+
+    private CompletableFuture<Void> loadFile(String name) {
+        return disk.listFiles(name)
+                .thenCompose(files -> files.stream()
+                        .filter(file -> file.name().equals(name))
+                        .findFirst()
+                        .map(file -> disk.read(name, 0, Math.toIntExact(file.sizeBytes()))
+                                .thenAccept(bytes ->
+                                        RaftFileFormat.decodeFile(bytes).forEach(this::replayFrame)))
+                        .orElse(completedFuture(null)));
+    }
+
+    private void replayFrame(Frame frame) {
+        switch (frame) {
+            case Header _ -> {}
+            case Metadata stored -> metadata = stored;
+            case Entry entry -> entries.put(entry.index(), entry);
+            case Truncation(long index) -> entries.tailMap(index).clear();
+            case Snapshot stored -> snapshot = stored;
+        }
+    }
+
+    /** Keeps only the entries that continue the snapshot. */
+    private void discardUnreachableEntries() {
+        LogPosition base = getSnapshotPosition();
+        Entry overlap = entries.get(base.index());
+        if ((overlap != null && overlap.term() != base.term()) || !entries.containsKey(base.index() + 1)) {
+            entries.clear();
+        }
+        entries.headMap(base.index(), true).clear();
+    }
+
+    private LogPosition getSnapshotPosition() {
+        return snapshot == null ? LogPosition.EMPTY : snapshot.position();
+    }
+
+    private void writeSnapshot(boolean isInstalled) {
+        Snapshot written = requireNonNull(snapshot);
+        environment.whenComplete(
+                disk.replace(SNAPSHOT_FILE, RaftFileFormat.encodeFile(List.of(written))),
+                _ -> {
+                    entries.headMap(written.position().index(), true).clear();
+                    installingSnapshotCount -= isInstalled ? 1 : 0;
+                    isRewriteNeeded = true;
+                    recordChange();
+                },
+                failure -> scheduleRetry(failure, () -> writeSnapshot(isInstalled)));
+    }
+
+    private void appendFrame(Frame frame) {
+        if (!isRewriteNeeded) {
+            unwrittenFrames.add(frame);
+        }
+        recordChange();
+    }
+
+    private void recordChange() {
+        changeCount++;
+        environment.getScheduler().execute(this::writeChanges);
+    }
+
+    private void writeChanges() {
+        if (isWriting || installingSnapshotCount > 0 || durableChangeCount == changeCount) {
+            return;
+        }
+        isWriting = true;
+        long writtenChangeCount = changeCount;
+        long startMillis = environment.getClock().getMonotonicMillis();
+        CompletableFuture<Void> write = isRewriteNeeded ? rewriteLog() : extendLog();
+        unwrittenFrames.clear();
+        isRewriteNeeded = false;
+        environment.whenComplete(write, _ -> finishWrite(writtenChangeCount, startMillis), failure -> {
+            isRewriteNeeded = true;
+            scheduleRetry(failure, () -> {
+                isWriting = false;
+                writeChanges();
+            });
+        });
+    }
+
+    private CompletableFuture<Void> rewriteLog() {
+        byte[] file = RaftFileFormat.encodeFile(
+                Stream.concat(Stream.of(metadata), entries.values().stream()).toList());
+        logSizeBytes = file.length;
+        return disk.replace(LOG_FILE, file);
+    }
+
+    private CompletableFuture<Void> extendLog() {
+        byte[] frames = RaftFileFormat.encodeFrames(unwrittenFrames);
+        logSizeBytes += frames.length;
+        return CompletableFuture.allOf(disk.write(LOG_FILE, logSizeBytes - frames.length, frames), disk.sync(LOG_FILE));
+    }
+
+    private void finishWrite(long writtenChangeCount, long startMillis) {
+        isWriting = false;
+        syncMillis = (syncMillis + environment.getClock().getMonotonicMillis() - startMillis) / 2;
+        durableChangeCount = writtenChangeCount;
+        while (!waiters.isEmpty() && waiters.getFirst().changeCount() <= durableChangeCount) {
+            waiters.removeFirst().action().run();
+        }
+        runIdleActions();
+        writeChanges();
+    }
+
+    private void runIdleActions() {
+        while (durableChangeCount == changeCount && !idleActions.isEmpty()) {
+            idleActions.removeFirst().run();
+        }
+    }
+
+    private void scheduleRetry(Throwable failure, Runnable retry) {
+        LOGGER.warn("Writing the Raft state failed and will be retried: {}", failure.toString());
+        environment.getScheduler().schedule(RETRY_DELAY, retry);
+    }
+}

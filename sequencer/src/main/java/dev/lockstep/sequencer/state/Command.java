@@ -1,0 +1,35 @@
+package dev.lockstep.sequencer.state;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.protocol.CatalogChange;
+import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.transport.rpc.RecordCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An entry of the Raft log. Its encoding is part of the sequencers' file format. */
+public sealed interface Command {
+    RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
+
+    /** Creates the next timestamp record, at {@code timestamp} or just after the previous record. */
+    record CommitTimestamp(
+            long timestamp,
+            List<Submission> submissions,
+            @Nullable CatalogChange catalogChange,
+            boolean checkpoint,
+            long retentionMillis)
+            implements Command {}
+
+    /** Replaces the workers' register if it has {@code expectedVersion} and no added blob may be garbage. */
+    record UpdateWorkerState(
+            long expectedVersion,
+            byte[] value,
+            long replayFloorTimestamp,
+            List<BlobId> addedBlobs,
+            List<BlobId> removedBlobs)
+            implements Command {}
+
+    /** Replaces the log nodes' membership if {@code view} is the next version. */
+    record UpdateLogView(LogView view) implements Command {}
+}

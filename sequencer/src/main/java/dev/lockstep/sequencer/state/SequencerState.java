@@ -1,0 +1,259 @@
+package dev.lockstep.sequencer.state;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.SequencedEntry;
+import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.CatalogChange;
+import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.sequencer.raft.ReplicatedStateMachine;
+import dev.lockstep.sequencer.state.Command.CommitTimestamp;
+import dev.lockstep.sequencer.state.Command.UpdateLogView;
+import dev.lockstep.sequencer.state.Command.UpdateWorkerState;
+import dev.lockstep.sequencer.state.SnapshotPart.CatalogVersion;
+import dev.lockstep.sequencer.state.SnapshotPart.ProducerPage;
+import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
+import dev.lockstep.sequencer.state.SnapshotPart.Summary;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequencers' replicated state: a deterministic function of the committed commands.
+ *
+ * <p>Retention is measured in cluster uptime, which advances with the timestamps but by a bounded amount for each, so
+ * that an outage expires nothing. A blob created before the admission fence can no longer be sequenced or pinned, and
+ * the garbage fence never passes the admission fence or a blob of a retained record.
+ */
+public final class SequencerState implements ReplicatedStateMachine {
+    private static final long MAX_UPTIME_STEP_MILLIS = 250;
+    private static final int SNAPSHOT_PAGE_SIZE = 1_024;
+    private static final int MAX_RESPONSE_BYTES = 4 << 20;
+    private static final int ESTIMATED_ENTRY_BYTES = 100;
+
+    private long latestTimestamp;
+    private long uptimeMillis;
+    private long admissionFenceMillis;
+    private long requiredCatalogVersion;
+    private LogView logView = LogView.EMPTY;
+    private WorkerState workerState = new WorkerState(0, new byte[0], 0, List.of());
+    private Set<BlobId> releasedBlobs = new LinkedHashSet<>();
+    private RecordLog records = new RecordLog(0);
+    private ProducerTable producers = new ProducerTable();
+    private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
+    private CatalogHistory catalogs = new CatalogHistory();
+
+    public long getLatestTimestamp() {
+        return latestTimestamp;
+    }
+
+    public long getUptimeMillis() {
+        return uptimeMillis;
+    }
+
+    public LogView getLogView() {
+        return logView;
+    }
+
+    public WorkerState getWorkerState() {
+        return workerState;
+    }
+
+    public SessionTable getSessions() {
+        return sessions;
+    }
+
+    public CatalogHistory getCatalogs() {
+        return catalogs;
+    }
+
+    public long getRetainedRecordBytes() {
+        return records.getSizeBytes();
+    }
+
+    public GarbageFence getGarbageFence() {
+        long fenceMillis = getGarbageFenceMillis();
+        Set<BlobId> pinnedBlobs = workerState.liveBlobs().stream()
+                .filter(blob -> blob.createdUptimeMillis() < fenceMillis)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        return new GarbageFence(fenceMillis, pinnedBlobs, new LinkedHashSet<>(releasedBlobs));
+    }
+
+    /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */
+    public List<TimestampRecord> readRecords(long afterTimestamp, int maxCount) {
+        if (afterTimestamp < records.getTruncatedTimestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.TIMESTAMP_COMPACTED,
+                    "afterTimestamp=%d is below truncatedTimestamp=%d",
+                    afterTimestamp,
+                    records.getTruncatedTimestamp());
+        }
+        List<TimestampRecord> result = new ArrayList<>();
+        Iterator<TimestampRecord> following = records.readAfter(afterTimestamp);
+        for (long sizeBytes = 0; following.hasNext() && result.size() < maxCount && sizeBytes < MAX_RESPONSE_BYTES; ) {
+            TimestampRecord record = following.next();
+            StoredCatalog catalog = record.catalog() == null
+                    ? null
+                    : catalogs.getCatalog(record.catalog().version());
+            result.add(new TimestampRecord(
+                    record.timestamp(), record.previousTimestamp(), record.entries(), catalog, record.checkpoint()));
+            sizeBytes += (long) ESTIMATED_ENTRY_BYTES * record.entries().size()
+                    + (catalog == null ? 0 : catalog.bytes().length);
+        }
+        return result;
+    }
+
+    public ProducerHistory readProducer(String producer, long fromSequence, long toSequence) {
+        List<SequencedEntry> found = new ArrayList<>();
+        producers
+                .findTimestamps(producer, fromSequence, toSequence)
+                .filter(timestamp -> timestamp > records.getTruncatedTimestamp())
+                .forEach(timestamp -> {
+                    int firstIndex = 0;
+                    for (InputEntry entry : records.readRecord(timestamp).entries()) {
+                        if (producer.equals(entry.producer())
+                                && entry.getFirstAppliedSequence() <= toSequence
+                                && entry.getLastSequence() >= fromSequence) {
+                            found.add(new SequencedEntry(timestamp, firstIndex, entry));
+                        }
+                        firstIndex += entry.getAppliedCount();
+                    }
+                });
+        return new ProducerHistory(producers.getLastSequence(producer), found);
+    }
+
+    @Override
+    public boolean applyCommand(byte[] command) {
+        return switch (Command.CODEC.decode(command)) {
+            case CommitTimestamp commit -> commitTimestamp(commit);
+            case UpdateWorkerState update -> updateWorkerState(update);
+            case UpdateLogView(LogView view) -> updateLogView(view);
+        };
+    }
+
+    @Override
+    public List<byte[]> takeSnapshot() {
+        producers.truncateIndex(records.getTruncatedTimestamp());
+        List<SnapshotPart> parts = new ArrayList<>();
+        parts.add(new Summary(
+                latestTimestamp,
+                records.getTruncatedTimestamp(),
+                uptimeMillis,
+                admissionFenceMillis,
+                requiredCatalogVersion,
+                logView,
+                workerState,
+                releasedBlobs,
+                sessions.getSessions()));
+        parts.addAll(catalogs.getVersions());
+        Lists.partition(records.getStoredRecords(), SNAPSHOT_PAGE_SIZE)
+                .forEach(page -> parts.add(new RecordPage(page)));
+        Lists.partition(producers.getStoredProducers(), SNAPSHOT_PAGE_SIZE)
+                .forEach(page -> parts.add(new ProducerPage(page)));
+        return parts.stream().map(SnapshotPart.CODEC::encode).toList();
+    }
+
+    @Override
+    public void installSnapshot(List<byte[]> chunks) {
+        for (byte[] chunk : chunks) {
+            switch (SnapshotPart.CODEC.decode(chunk)) {
+                case Summary summary -> installSummary(summary);
+                case CatalogVersion version -> catalogs.addVersion(version);
+                case RecordPage page -> page.records().forEach(records::addStoredRecord);
+                case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
+            }
+        }
+    }
+
+    private void installSummary(Summary summary) {
+        latestTimestamp = summary.latestTimestamp();
+        uptimeMillis = summary.uptimeMillis();
+        admissionFenceMillis = summary.admissionFenceMillis();
+        requiredCatalogVersion = summary.requiredCatalogVersion();
+        logView = summary.logView();
+        workerState = summary.workerState();
+        releasedBlobs = summary.releasedBlobs();
+        sessions = new SessionTable(summary.sessions());
+        records = new RecordLog(summary.truncatedTimestamp());
+        producers = new ProducerTable();
+        catalogs = new CatalogHistory();
+    }
+
+    private boolean commitTimestamp(CommitTimestamp commit) {
+        long timestamp = Math.max(commit.timestamp(), latestTimestamp + 1);
+        uptimeMillis += Math.min(timestamp - latestTimestamp, MAX_UPTIME_STEP_MILLIS);
+        admissionFenceMillis = Math.max(admissionFenceMillis, uptimeMillis - commit.retentionMillis());
+        InputAdmission admission =
+                new InputAdmission(producers, timestamp, admissionFenceMillis, requiredCatalogVersion);
+        for (Submission submission : commit.submissions()) {
+            if (submission.number() == sessions.getNextNumber(submission)) {
+                sessions.saveOutcomes(submission, admission.admitEntries(submission), uptimeMillis);
+            }
+        }
+        StoredCatalog reference =
+                commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), timestamp);
+        records.appendRecord(
+                new TimestampRecord(
+                        timestamp, latestTimestamp, admission.getAcceptedEntries(), reference, commit.checkpoint()),
+                uptimeMillis);
+        latestTimestamp = timestamp;
+        records.truncateRecords(workerState.replayFloorTimestamp(), admissionFenceMillis);
+        catalogs.truncateVersions(records.getTruncatedTimestamp());
+        sessions.expireSessions(uptimeMillis);
+        return true;
+    }
+
+    /** Returns the new version without its bytes, or null if the change is outdated. */
+    private @Nullable StoredCatalog changeCatalog(CatalogChange change, long timestamp) {
+        if (change.expectedVersion() != catalogs.getNewest().version()) {
+            return null;
+        }
+        long version = change.expectedVersion() + 1;
+        catalogs.addVersion(
+                new CatalogVersion(change.requestId(), new StoredCatalog(version, timestamp, change.bytes())));
+        requiredCatalogVersion = change.invalidatesInput() ? version : requiredCatalogVersion;
+        return new StoredCatalog(version, timestamp, new byte[0]);
+    }
+
+    private boolean updateWorkerState(UpdateWorkerState update) {
+        if (update.expectedVersion() != workerState.version()
+                || update.replayFloorTimestamp() < workerState.replayFloorTimestamp()
+                || update.addedBlobs().stream()
+                        .anyMatch(blob ->
+                                blob.createdUptimeMillis() < admissionFenceMillis || releasedBlobs.contains(blob))) {
+            return false;
+        }
+        Set<BlobId> liveBlobs = new LinkedHashSet<>(workerState.liveBlobs());
+        update.removedBlobs().forEach(liveBlobs::remove);
+        liveBlobs.addAll(update.addedBlobs());
+        workerState = new WorkerState(
+                workerState.version() + 1, update.value(), update.replayFloorTimestamp(), List.copyOf(liveBlobs));
+        releasedBlobs.addAll(update.removedBlobs());
+        long fenceMillis = getGarbageFenceMillis();
+        releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
+        return true;
+    }
+
+    private boolean updateLogView(LogView view) {
+        boolean isNext = view.version() == logView.version() + 1;
+        logView = isNext ? view : logView;
+        return isNext;
+    }
+
+    private long getGarbageFenceMillis() {
+        return Math.min(admissionFenceMillis, records.getOldestBlobMillis());
+    }
+}

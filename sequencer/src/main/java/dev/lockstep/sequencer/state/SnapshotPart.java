@@ -1,0 +1,34 @@
+package dev.lockstep.sequencer.state;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.transport.rpc.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One chunk of a Raft snapshot. Its encoding is part of the sequencers' file format. */
+sealed interface SnapshotPart {
+    RecordCodec<SnapshotPart> CODEC = RecordCodec.of(SnapshotPart.class);
+
+    /** The first chunk: everything that is small. */
+    record Summary(
+            long latestTimestamp,
+            long truncatedTimestamp,
+            long uptimeMillis,
+            long admissionFenceMillis,
+            long requiredCatalogVersion,
+            LogView logView,
+            WorkerState workerState,
+            Set<BlobId> releasedBlobs,
+            Map<Long, SessionTable.Session> sessions)
+            implements SnapshotPart {}
+
+    record CatalogVersion(long requestId, StoredCatalog catalog) implements SnapshotPart {}
+
+    record RecordPage(List<RecordLog.StoredRecord> records) implements SnapshotPart {}
+
+    record ProducerPage(List<ProducerTable.StoredProducer> producers) implements SnapshotPart {}
+}
