@@ -1,0 +1,29 @@
+package dev.lockstep.query.feed;
+
+import dev.lockstep.core.ErrorCode;
+import java.util.List;
+
+/**
+ * The changes of one timestamp, or a page of them. A snapshot arrives as several events with the same timestamp, of
+ * which only the last is complete. Over all events of a timestamp, the parts of each view are adjacent.
+ *
+ * @param isComplete whether this event ends the timestamp, which is then the subscriber's cursor
+ * @param errors the views that are in error and whose changes are withheld; empty unless the event is complete
+ */
+public record FeedEvent(
+        long timestamp, boolean isSnapshot, boolean isComplete, List<Part> parts, List<ViewError> errors) {
+
+    /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */
+    public record Part(int viewIndex, int rowCount, byte[] bytes) {}
+
+    /** The runtime error of the view at viewIndex in the request. */
+    public record ViewError(int viewIndex, ErrorCode code, String message) {}
+
+    public long getSizeBytes() {
+        long sizeBytes = 0;
+        for (Part part : parts) {
+            sizeBytes += part.bytes().length;
+        }
+        return sizeBytes;
+    }
+}
