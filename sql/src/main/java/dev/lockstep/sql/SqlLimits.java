@@ -1,0 +1,58 @@
+package dev.lockstep.sql;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+
+/** The limits on the size of a statement. Exceeding one throws LIMIT_EXCEEDED. */
+public final class SqlLimits {
+    public static final int MAX_IDENTIFIER_LENGTH = 63;
+    public static final int MAX_PARAMETER_COUNT = 65_535;
+    private static final int MAX_NESTING_DEPTH = 250;
+    private static final int MAX_COLUMN_COUNT = 1600;
+    private static final int MAX_GROUPING_SET_COUNT = 256;
+
+    private static final int MAX_EXPRESSION_NODE_COUNT = 250_000;
+
+    private SqlLimits() {}
+
+    /** Returns {@code expression} unless it is too large. Constructs that repeat an operand can grow it exponentially. */
+    public static Expression checkExpressionSize(Expression expression) {
+        countNodes(expression, 0);
+        return expression;
+    }
+
+    private static int countNodes(Expression expression, int precedingCount) {
+        int count = precedingCount + 1;
+        checkLimit("expression node count", count, MAX_EXPRESSION_NODE_COUNT);
+        for (Expression child : expression.children()) {
+            count = countNodes(child, count);
+        }
+        return count;
+    }
+
+    public static void checkNestingDepth(int depth) {
+        checkLimit("nesting depth", depth, MAX_NESTING_DEPTH);
+    }
+
+    public static void checkColumnCount(int count) {
+        checkLimit("column count", count, MAX_COLUMN_COUNT);
+    }
+
+    public static void checkGroupingSetCount(int count) {
+        checkLimit("grouping set count", count, MAX_GROUPING_SET_COUNT);
+    }
+
+    /** Returns {@code name} unless it is too long. */
+    public static String checkIdentifier(String name) {
+        checkLimit("identifier length", name.length(), MAX_IDENTIFIER_LENGTH);
+        return name;
+    }
+
+    public static void checkLimit(String quantityName, long value, long limit) {
+        if (value > limit) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED, "%s %d exceeds the limit of %d", quantityName, value, limit);
+        }
+    }
+}

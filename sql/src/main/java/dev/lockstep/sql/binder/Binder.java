@@ -1,0 +1,178 @@
+package dev.lockstep.sql.binder;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.BindingContext;
+import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.Constants;
+import dev.lockstep.sql.query.QueryBinder;
+import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.statement.BoundStatement;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.statement.StatementDescription;
+import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.AccessChange;
+import dev.lockstep.sql.syntax.StatementSyntax.CopyFromSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.CopyToSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.DeclareSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.DeleteSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.ExplainSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.ExplainViewSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.InsertSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
+import dev.lockstep.sql.syntax.StatementSyntax.SchemaChange;
+import dev.lockstep.sql.syntax.StatementSyntax.SessionCommand;
+import dev.lockstep.sql.syntax.StatementSyntax.SubscribeSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.TruncateSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves a parsed statement against a catalog. Binding is a pure function and takes microseconds for a write. */
+public final class Binder {
+    private final BindingContext context;
+    private final AccessRequirements access = new AccessRequirements();
+
+    private Binder(Catalog catalog, List<Expression> parameters) {
+        this.context = new BindingContext(catalog, parameters);
+    }
+
+    /**
+     * Binds a statement with a value for each parameter. A value of type UNKNOWN is text whose type the context decides.
+     * The result columns have the kinds that {@link #describe} reports, but a numeric's scale may depend on the values.
+     */
+    public static BoundStatement bind(Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues) {
+        return new Binder(
+                        catalog,
+                        parameterValues.stream()
+                                .map(Constants::fromParameterValue)
+                                .toList())
+                .bindTopLevel(parsed);
+    }
+
+    /** Infers the types of the parameters that {@code declaredTypes} omits or gives as UNKNOWN, and of the result. */
+    public static StatementDescription describe(Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes) {
+        List<DataType> types = new ArrayList<>(declaredTypes);
+        types.addAll(Collections.nCopies(Math.max(0, parsed.parameterCount() - types.size()), DataType.UNKNOWN));
+        if (types.contains(DataType.UNKNOWN)) {
+            Binder inference = new Binder(catalog, createParameters(types));
+            inference.bindTopLevel(parsed);
+            for (int index = 0; index < types.size(); index++) {
+                if (types.get(index).equals(DataType.UNKNOWN)) {
+                    types.set(index, inference.context.getInferredParameterType(index));
+                }
+            }
+        }
+        return new StatementDescription(
+                types,
+                new Binder(catalog, createParameters(types))
+                        .bindTopLevel(parsed)
+                        .statement()
+                        .getResultColumns());
+    }
+
+    /** Binds the row filter of a feed: a predicate over the view's columns, without subqueries and {@code now()}. */
+    public static Expression bindRowFilter(CatalogView view, String predicateText) {
+        RowExpressionBinder binder = new RowExpressionBinder(
+                new BindingContext(Catalog.EMPTY, List.of()), view.columns(), List.of(view.name()));
+        Expression predicate = binder.bindPredicate(SqlParser.parseExpression(predicateText));
+        if (Expressions.containsNow(predicate)) {
+            throw SqlErrors.createUnsupported("now() in a row filter");
+        }
+        return predicate;
+    }
+
+    private static List<Expression> createParameters(List<DataType> types) {
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(index -> new Parameter(index, types.get(index)))
+                .toList();
+    }
+
+    private BoundStatement bindTopLevel(ParsedStatement parsed) {
+        if (parsed.parameterCount() > 0 && parsed.syntax() instanceof SchemaChange) {
+            throw SqlErrors.createUnsupported("a parameter in a definition");
+        }
+        Statement statement;
+        try {
+            statement = bindStatement(parsed.syntax());
+        } catch (StackOverflowError error) {
+            // Views, common tables and subqueries multiply each other's depth, which no single limit sees in advance.
+            throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "statement is nested too deeply", error);
+        }
+        context.getReferencedRelationIds().forEach(id -> access.requireGrant(Privilege.READ, id));
+        return access.attachTo(statement);
+    }
+
+    private Statement bindStatement(StatementSyntax syntax) {
+        return switch (syntax) {
+            case SessionCommand command -> command.statement();
+            case QueryStatement query -> bindSelect(query);
+            case SubscribeSyntax subscribe -> bindSubscribe(subscribe);
+            case DeclareSyntax declare ->
+                new Statement.DeclareCursor(declare.cursorName(), declare.withHold(), bindStatement(declare.source()));
+            case ExplainSyntax explain -> {
+                BoundQuery query = QueryBinder.bind(explain.query(), context);
+                yield new Statement.ExplainQuery(query.getVisiblePlan(), query.getColumns());
+            }
+            case ExplainViewSyntax explain -> bindExplainView(explain.viewName());
+            case CopyToSyntax copy ->
+                new Statement.CopyTo(bindStatement(copy.source()), CopyOptionsBinder.bind(copy.options()));
+            case CopyFromSyntax copy -> new WriteBinder(context, access).bindCopyFrom(copy);
+            case InsertSyntax insert -> new WriteBinder(context, access).bindInsert(insert);
+            case UpdateSyntax update -> new WriteBinder(context, access).bindUpdate(update);
+            case DeleteSyntax delete -> new WriteBinder(context, access).bindDelete(delete);
+            case TruncateSyntax truncate -> new WriteBinder(context, access).bindTruncate(truncate);
+            case SchemaChange change -> new SchemaBinder(context, access).bind(change);
+            case AccessChange change -> new UserBinder(context.getCatalog(), access).bind(change);
+        };
+    }
+
+    private Statement bindSelect(QueryStatement syntax) {
+        BoundQuery query = QueryBinder.bind(syntax.query(), context);
+        Long asOfTimestamp = new RowExpressionBinder(context).evaluateTimestamp(syntax.asOf(), "AS OF");
+        return new Statement.Select(query.plan(), query.getColumns(), query.ordering(), asOfTimestamp);
+    }
+
+    private Statement bindSubscribe(SubscribeSyntax syntax) {
+        Options options = new Options(syntax.options());
+        List<Statement.SubscribedView> views = new ArrayList<>();
+        for (String name : new LinkedHashSet<>(syntax.viewNames())) {
+            CatalogView view = getReadableView(name);
+            String filter = options.takeText("filter." + name);
+            views.add(new Statement.SubscribedView(view, filter == null ? null : bindRowFilter(view, filter)));
+        }
+        long minIntervalMillis = options.takeNonNegativeInteger("min_interval_ms", 0);
+        options.checkAllTaken();
+        return new Statement.Subscribe(
+                views, new RowExpressionBinder(context).evaluateTimestamp(syntax.after(), "AFTER"), minIntervalMillis);
+    }
+
+    private Statement bindExplainView(@Nullable String viewName) {
+        if (viewName == null) {
+            access.requireGrant(Privilege.READ, Grant.ALL_RELATIONS);
+        }
+        return new Statement.ExplainView(viewName == null ? null : getReadableView(viewName));
+    }
+
+    private CatalogView getReadableView(String name) {
+        CatalogView view = context.getCatalog().getMaterializedView(name);
+        access.requireGrant(Privilege.READ, view.id());
+        return view;
+    }
+}

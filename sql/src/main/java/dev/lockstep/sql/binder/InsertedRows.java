@@ -1,0 +1,113 @@
+package dev.lockstep.sql.binder;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
+import dev.lockstep.plan.logical.LogicalPlan.Filter;
+import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.query.BindingContext;
+import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.QueryBinder;
+import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.DefaultMarker;
+import dev.lockstep.sql.syntax.QuerySyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Computes the rows of one INSERT from VALUES, or from a SELECT that reads no table. A write is not ordered with a read,
+ * so an INSERT from a table could not give PostgreSQL's serializable result.
+ */
+final class InsertedRows {
+    private final BindingContext context;
+    private final RowExpressionBinder binder;
+    private final CatalogTable table;
+    private final List<Integer> columnIndexes;
+    private final boolean namesColumns;
+
+    InsertedRows(BindingContext context, CatalogTable table, List<Integer> columnIndexes, boolean namesColumns) {
+        this.context = context;
+        this.binder = new RowExpressionBinder(context);
+        this.table = table;
+        this.columnIndexes = columnIndexes;
+        this.namesColumns = namesColumns;
+    }
+
+    List<List<Expression>> bind(QuerySyntax source) {
+        if (source instanceof ValuesSyntax values) {
+
+            return values.rows().stream().map(this::bindValuesRow).toList();
+        }
+        BoundQuery query = QueryBinder.bind(source, context);
+        checkValueCount(query.names().size());
+        List<List<Expression>> rows = new ArrayList<>();
+        for (List<Expression> row : evaluateRows(query.plan())) {
+            rows.add(fillRow(
+                    query.names().size(),
+                    (position, column) -> binder.assignToColumn(
+                            Expressions.substituteColumns(query.outputs().get(position), row), column)));
+        }
+        return rows;
+    }
+
+    private List<Expression> bindValuesRow(List<ExpressionSyntax> values) {
+        checkValueCount(values.size());
+        return fillRow(
+                values.size(),
+                (position, column) -> values.get(position) instanceof DefaultMarker
+                        ? table.defaults().get(columnIndexes.get(position))
+                        : binder.bindColumnValue(values.get(position), column));
+    }
+
+    private List<Expression> fillRow(int valueCount, BiFunction<Integer, Column, Expression> valueBinder) {
+        List<Expression> row = new ArrayList<>(table.defaults());
+        for (int position = 0; position < valueCount; position++) {
+            int index = columnIndexes.get(position);
+            row.set(index, valueBinder.apply(position, table.columns().get(index)));
+        }
+        return row;
+    }
+
+    private void checkValueCount(int valueCount) {
+        if (valueCount > columnIndexes.size() || (namesColumns && valueCount < columnIndexes.size())) {
+            throw LockstepException.format(
+                    ErrorCode.SYNTAX_ERROR,
+                    "INSERT has %d expressions for %d target columns",
+                    valueCount,
+                    columnIndexes.size());
+        }
+    }
+
+    private List<List<Expression>> evaluateRows(LogicalPlan plan) {
+        return switch (plan) {
+            case ConstantRows constant -> constant.rows();
+            case Project project ->
+                evaluateRows(project.input()).stream()
+                        .map(row -> project.expressions().stream()
+                                .map(expression -> evaluate(expression, row))
+                                .toList())
+                        .toList();
+            case Filter filter ->
+                evaluateRows(filter.input()).stream()
+                        .filter(row -> BindingContext.requireLiteral(
+                                        evaluate(filter.predicate(), row), "WHERE of an INSERT")
+                                .equals(Expressions.TRUE))
+                        .toList();
+            default ->
+                throw SqlErrors.createUnsupported("INSERT from a query over anything but VALUES or generate_series");
+        };
+    }
+
+    private Expression evaluate(Expression expression, List<Expression> row) {
+        return context.finish(Expressions.substituteColumns(expression, row));
+    }
+}

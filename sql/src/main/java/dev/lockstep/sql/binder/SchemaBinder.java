@@ -1,0 +1,222 @@
+package dev.lockstep.sql.binder;
+
+import com.google.common.collect.Maps;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.query.BindingContext;
+import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.QueryBinder;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateView;
+import dev.lockstep.sql.syntax.StatementSyntax.DropObjects;
+import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
+import dev.lockstep.sql.syntax.StatementSyntax.SchemaChange;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Binds CREATE and ALTER of tables, views, sources and sinks to the next catalog version. */
+final class SchemaBinder {
+    private static final String HISTORY_RETENTION = "history_retention";
+
+    private final BindingContext context;
+    private final Catalog catalog;
+    private final AccessRequirements access;
+
+    SchemaBinder(BindingContext context, AccessRequirements access) {
+        this.context = context;
+        this.catalog = context.getCatalog();
+        this.access = access;
+    }
+
+    static void checkDistinctColumns(List<String> names) {
+        Set<String> seen = new HashSet<>();
+        for (String name : names) {
+            if (!seen.add(name)) {
+                throw LockstepException.format(
+                        ErrorCode.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+            }
+        }
+    }
+
+    /** Returns the relation, or throws unless it is a user's relation of the given kind. */
+    static CatalogRelation getRelation(Catalog catalog, ObjectKind kind, String name) {
+        CatalogRelation relation =
+                kind == ObjectKind.TABLE ? catalog.getWritableTable(name) : catalog.getRelation(name);
+        if (getKind(relation) != kind) {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE,
+                    "\"%s\" is a %s, not a %s",
+                    name,
+                    getKind(relation).getKeywords(),
+                    kind.getKeywords());
+        }
+        return relation;
+    }
+
+    private static ObjectKind getKind(CatalogRelation relation) {
+        if (relation instanceof CatalogView view) {
+            return view.materialized() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW;
+        }
+        return ObjectKind.TABLE;
+    }
+
+    Statement bind(SchemaChange change) {
+        return switch (change) {
+            case CreateTable create ->
+                createRelation(
+                        "CREATE TABLE",
+                        create.name(),
+                        create.ifNotExists(),
+                        () -> TableBinder.bindTable(create, context));
+            case CreateView create
+            when create.orReplace() && catalog.findRelation(create.name()) != null -> replaceView(create);
+            case CreateView create ->
+                createRelation(
+                        create.materialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW",
+                        create.name(),
+                        create.ifNotExists(),
+                        () -> bindView(create));
+            case AlterOptions alter -> alterOptions(alter);
+            case DropObjects drop -> new DropBinder(catalog, access, drop).bind();
+            case CreateConnector create -> createConnector(create);
+        };
+    }
+
+    private Statement createRelation(
+            String commandTag, String name, boolean ifNotExists, Supplier<CatalogRelation> relationBinder) {
+        access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
+        if (name.contains(".")) {
+            throw SqlErrors.createUnsupported(
+                    "the name \"%s\", which has a schema other than public or a dot,".formatted(name));
+        } else if (catalog.findRelation(name) != null) {
+            return skipExisting(commandTag, ifNotExists, ErrorCode.DUPLICATE_TABLE, "relation \"%s\"".formatted(name));
+        }
+        return createChange(commandTag, catalog.buildNextVersion().putRelation(relationBinder.get()));
+    }
+
+    private CatalogView bindView(CreateView create) {
+        BoundQuery query = QueryBinder.bind(create.query(), context).withAliases(create.columnNames(), create.name());
+        checkDistinctColumns(query.names());
+        Options options = new Options(create.options());
+        Duration historyRetention = create.materialized() ? options.takeDuration(HISTORY_RETENTION) : null;
+        options.checkAllTaken();
+        return new CatalogView(
+                catalog.getNextId(),
+                create.name(),
+                query.getColumns(),
+                create.materialized(),
+                query.getVisiblePlan(),
+                create.queryText(),
+                List.copyOf(context.getReferencedRelationIds()),
+                Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION));
+    }
+
+    /** The replacement gets a new id, so that it still follows the relations that it reads, and inherits the grants. */
+    private Statement replaceView(CreateView create) {
+        access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
+        int oldId = getRelation(catalog, ObjectKind.VIEW, create.name()).id();
+        CatalogView view = bindView(create);
+        if (Stream.concat(catalog.getViews().stream(), Stream.of(view))
+                .anyMatch(other -> other.dependencyIds().contains(oldId))) {
+            throw LockstepException.format(
+                    ErrorCode.DEPENDENT_OBJECTS_EXIST,
+                    "cannot replace view \"%s\" because a view depends on it",
+                    create.name());
+        }
+        Catalog.Builder next = catalog.buildNextVersion().removeRelation(oldId).putRelation(view);
+        for (CatalogUser user : catalog.getUsers()) {
+            next.putUser(user.withGrants(user.grants().stream()
+                    .map(grant -> grant.relationId() == oldId ? new Grant(grant.privilege(), view.id()) : grant)
+                    .toList()));
+        }
+        return createChange("CREATE VIEW", next);
+    }
+
+    private Statement alterOptions(AlterOptions alter) {
+        if (alter.kind() != ObjectKind.TABLE && alter.kind() != ObjectKind.MATERIALIZED_VIEW) {
+            throw SqlErrors.createUnsupported("ALTER " + alter.kind().getKeywords());
+        }
+        CatalogRelation relation = getRelation(catalog, alter.kind(), alter.name());
+        access.requireGrant(Privilege.ADMIN, relation.id());
+        boolean isReset = !alter.resetNames().isEmpty();
+        Options options = new Options(isReset ? Maps.toMap(alter.resetNames(), _ -> "") : alter.options());
+        if (isReset) {
+            (relation instanceof CatalogTable ? TableBinder.RETENTION_OPTIONS : List.of(HISTORY_RETENTION))
+                    .forEach(options::takeText);
+        }
+        CatalogRelation altered = switch (relation) {
+            case CatalogTable table ->
+                table.withRetention(
+                        TableBinder.bindRetention(table.definition(), options, isReset ? null : table.retention()));
+            case CatalogView view ->
+                view.withHistoryRetention(Objects.requireNonNullElse(
+                        options.takeDuration(HISTORY_RETENTION), CatalogView.DEFAULT_HISTORY_RETENTION));
+        };
+        options.checkAllTaken();
+        return createChange(
+                "ALTER " + alter.kind().getKeywords(),
+                catalog.buildNextVersion().putRelation(altered));
+    }
+
+    private Statement createConnector(CreateConnector create) {
+        access.requireSuperuser();
+        String commandTag = "CREATE " + create.kind().getKeywords();
+        if (catalog.findConnector(create.name()) != null) {
+            return skipExisting(
+                    commandTag,
+                    create.ifNotExists(),
+                    ErrorCode.DUPLICATE_OBJECT,
+                    "source or sink \"%s\"".formatted(create.name()));
+        }
+        boolean isSource = create.kind() == ObjectKind.SOURCE;
+        if (!create.system().equals("postgres") && !(isSource && create.system().equals("kafka"))) {
+            throw SqlErrors.createUnsupported("%s for the system \"%s\"".formatted(commandTag, create.system()));
+        }
+        List<Integer> relationIds = create.relationNames().stream()
+                .distinct()
+                .map(name -> isSource
+                        ? catalog.getWritableTable(name).id()
+                        : catalog.getMaterializedView(name).id())
+                .toList();
+        CatalogConnector.Direction direction =
+                isSource ? CatalogConnector.Direction.SOURCE : CatalogConnector.Direction.SINK;
+        return createChange(
+                commandTag,
+                catalog.buildNextVersion()
+                        .putConnector(new CatalogConnector(
+                                catalog.getNextId(),
+                                create.name(),
+                                direction,
+                                create.system(),
+                                relationIds,
+                                create.options())));
+    }
+
+    private static Statement skipExisting(String commandTag, boolean ifNotExists, ErrorCode code, String description) {
+        if (!ifNotExists) {
+            throw new LockstepException(code, description + " already exists");
+        }
+        return new Statement.ChangeCatalog(commandTag, null, List.of(description + " already exists, skipping"));
+    }
+
+    private static Statement createChange(String commandTag, Catalog.Builder next) {
+        return new Statement.ChangeCatalog(commandTag, next.build(), List.of());
+    }
+}

@@ -1,0 +1,186 @@
+package dev.lockstep.sql.binder;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.query.BindingContext;
+import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.statement.Statement.Assignment;
+import dev.lockstep.sql.syntax.ExpressionSyntax.DefaultMarker;
+import dev.lockstep.sql.syntax.StatementSyntax.AssignmentSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.ConflictSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.CopyFromSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.DeleteSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.InsertSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.TruncateSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
+final class WriteBinder {
+    private final BindingContext context;
+    private final AccessRequirements access;
+
+    WriteBinder(BindingContext context, AccessRequirements access) {
+        this.context = context;
+        this.access = access;
+    }
+
+    Statement bindCopyFrom(CopyFromSyntax copy) {
+        CatalogTable table = getWritableTable(copy.tableName());
+        return new Statement.CopyFrom(
+                table, resolveColumns(table, copy.columnNames()), CopyOptionsBinder.bind(copy.options()));
+    }
+
+    Statement bindTruncate(TruncateSyntax truncate) {
+        return new Statement.Truncate(truncate.tableNames().stream()
+                .distinct()
+                .map(this::getWritableTable)
+                .toList());
+    }
+
+    Statement bindInsert(InsertSyntax insert) {
+        CatalogTable table = getWritableTable(insert.table().name());
+        List<List<Expression>> rows = insert.source() == null
+                ? List.of(table.defaults())
+                : new InsertedRows(
+                                context,
+                                table,
+                                resolveColumns(table, insert.columnNames()),
+                                !insert.columnNames().isEmpty())
+                        .bind(insert.source());
+        return new Statement.Insert(
+                table,
+                rows,
+                insert.conflict() == null
+                        ? null
+                        : bindConflict(table, insert.table().alias(), insert.conflict()));
+    }
+
+    Statement bindUpdate(UpdateSyntax update) {
+        CatalogTable table = getWritableTable(update.table().name());
+        RowExpressionBinder binder = new RowExpressionBinder(
+                context, table.columns(), List.of(update.table().alias()));
+        Expression predicate = binder.bindPredicate(update.where());
+        return new Statement.Update(
+                table, bindAssignments(table, update.assignments(), binder), predicate, findKey(table, predicate));
+    }
+
+    Statement bindDelete(DeleteSyntax delete) {
+        CatalogTable table = getWritableTable(delete.table().name());
+        Expression predicate = new RowExpressionBinder(
+                        context, table.columns(), List.of(delete.table().alias()))
+                .bindPredicate(delete.where());
+        return new Statement.Delete(table, predicate, findKey(table, predicate));
+    }
+
+    private Statement.@Nullable ConflictAction bindConflict(CatalogTable table, String alias, ConflictSyntax conflict) {
+        List<Integer> primaryKey = table.definition().primaryKey();
+        if (!conflict.keyColumnNames().isEmpty()
+                && !Set.copyOf(resolveColumns(table, conflict.keyColumnNames())).equals(Set.copyOf(primaryKey))) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_COLUMN_REFERENCE,
+                    "ON CONFLICT columns %s are not the primary key of \"%s\"",
+                    conflict.keyColumnNames(),
+                    table.name());
+        } else if (primaryKey.isEmpty()) {
+            return null;
+        }
+        RowExpressionBinder binder = new RowExpressionBinder(context, table.columns(), List.of(alias, "excluded"));
+        return new Statement.ConflictAction(
+                bindAssignments(table, conflict.assignments(), binder), binder.bindPredicate(conflict.where()));
+    }
+
+    /** Drops an assignment of a key column to itself or to its proposed value, and refuses any other. */
+    private static List<Assignment> bindAssignments(
+            CatalogTable table, List<AssignmentSyntax> syntaxes, RowExpressionBinder binder) {
+        SchemaBinder.checkDistinctColumns(
+                syntaxes.stream().map(AssignmentSyntax::columnName).toList());
+        List<Assignment> assignments = new ArrayList<>();
+        for (AssignmentSyntax syntax : syntaxes) {
+            int index = table.definition().getColumnIndex(syntax.columnName());
+            Expression value = syntax.value() instanceof DefaultMarker
+                    ? table.defaults().get(index)
+                    : binder.bindColumnValue(syntax.value(), table.columns().get(index));
+            if (!table.definition().primaryKey().contains(index)) {
+                assignments.add(new Assignment(index, value));
+            } else if (!(value instanceof ColumnReference source
+                    && source.index() % table.columns().size() == index)) {
+                throw SqlErrors.createUnsupported(
+                        "an update of the primary key column \"%s\"".formatted(syntax.columnName()));
+            }
+        }
+        return assignments;
+    }
+
+    /** Returns the key if the predicate consists of one equality with a constant for each key column. */
+    private static @Nullable List<Literal> findKey(CatalogTable table, Expression predicate) {
+        List<Integer> primaryKey = table.definition().primaryKey();
+        List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+        if (primaryKey.isEmpty() || conjuncts.size() != primaryKey.size()) {
+            return null;
+        }
+        List<Literal> key = new ArrayList<>();
+        for (int index : primaryKey) {
+            ColumnReference column =
+                    new ColumnReference(index, table.columns().get(index).type());
+            conjuncts.stream()
+                    .flatMap(conjunct -> findEquatedValue(conjunct, column).stream())
+                    .findFirst()
+                    .ifPresent(key::add);
+        }
+        return key.size() == primaryKey.size() ? key : null;
+    }
+
+    private static Optional<Literal> findEquatedValue(Expression conjunct, ColumnReference column) {
+        if (!(conjunct instanceof Call call
+                && call.function() == ScalarFunction.EQUAL
+                && call.arguments().contains(column))) {
+            return Optional.empty();
+        }
+        return call.arguments().stream()
+                .filter(argument -> argument instanceof Literal literal && literal.value() != null)
+                .map(literal -> Coercions.coerce(literal, column.type(), CoercionContext.ASSIGNMENT))
+                .filter(value -> value instanceof Literal && !isTruncatedText(value, call))
+                .map(Literal.class::cast)
+                .findFirst();
+    }
+
+    /** An assignment to a varchar drops excess trailing spaces, which a comparison does not. */
+    private static boolean isTruncatedText(Expression value, Call comparison) {
+        return value instanceof Literal(String text, DataType _)
+                && comparison.arguments().stream()
+                        .noneMatch(argument -> argument instanceof Literal literal && text.equals(literal.value()));
+    }
+
+    private CatalogTable getWritableTable(String name) {
+        CatalogTable table = context.getCatalog().getWritableTable(name);
+        access.requireGrant(Privilege.WRITE, table.id());
+        return table;
+    }
+
+    /** Returns the indexes of the named columns, or of all columns if none is named. */
+    private static List<Integer> resolveColumns(CatalogTable table, List<String> names) {
+        SchemaBinder.checkDistinctColumns(names);
+        return names.isEmpty()
+                ? IntStream.range(0, table.columns().size()).boxed().toList()
+                : names.stream().map(table.definition()::getColumnIndex).toList();
+    }
+}

@@ -1,0 +1,66 @@
+package dev.lockstep.sql.decorrelation;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The variables that a subplan takes from one outer query, and the nodes of the subplan that depend on them. */
+final class Correlation {
+    private final List<ColumnReference> variables;
+    private final Set<LogicalPlan> correlatedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** Analyzes {@code subplan}. Variables that are not {@code isProvided} belong to other queries and act as constants. */
+    Correlation(LogicalPlan subplan, Predicate<ColumnReference> isProvided) {
+        variables = Variables.collect(subplan).stream().filter(isProvided).toList();
+        for (LogicalPlan node : LogicalPlans.listNodes(subplan)) {
+            if (node.getInputs().stream().anyMatch(correlatedNodes::contains)
+                    || LogicalPlans.getExpressions(node).stream().anyMatch(this::isCorrelated)) {
+                correlatedNodes.add(node);
+            }
+        }
+    }
+
+    List<ColumnReference> getVariables() {
+        return variables;
+    }
+
+    boolean isCorrelated(LogicalPlan node) {
+        return correlatedNodes.contains(node);
+    }
+
+    boolean isCorrelated(Expression expression) {
+        return !Collections.disjoint(Variables.collect(List.of(expression)), variables);
+    }
+
+    /** Replaces each variable by the element of {@code values} at its index, and maps each positional reference. */
+    Expression substitute(Expression expression, List<Expression> values, IntUnaryOperator positionMapper) {
+        return Variables.replaceReferences(expression, reference -> {
+            if (!Variables.isVariable(reference)) {
+                return new ColumnReference(positionMapper.applyAsInt(reference.index()), reference.type());
+            }
+            int index = variables.indexOf(reference);
+            return index < 0 ? reference : values.get(index);
+        });
+    }
+
+    /** Returns conditions that pair up identical values: NULL matches NULL, and 1.0 does not match 1.00. */
+    static List<Expression> matchIdentical(List<Expression> left, List<Expression> right) {
+        return IntStream.range(0, left.size())
+                .<Expression>mapToObj(index -> new Call(
+                        ScalarFunction.IS_NOT_DISTINCT_FROM,
+                        List.of(left.get(index), right.get(index)),
+                        DataType.BOOLEAN))
+                .toList();
+    }
+}

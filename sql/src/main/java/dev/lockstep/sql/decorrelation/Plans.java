@@ -1,0 +1,101 @@
+package dev.lockstep.sql.decorrelation;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
+import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
+import dev.lockstep.plan.logical.LogicalPlan.Filter;
+import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlan.TopK;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Constructors for the plan fragments that binding and decorrelation share. */
+public final class Plans {
+    /** One row without columns: the input of a SELECT without FROM. */
+    public static final LogicalPlan SINGLE_ROW = new ConstantRows(List.of(List.of()), List.of());
+
+    private Plans() {}
+
+    public static Literal createBigint(long value) {
+        return new Literal(value, DataType.BIGINT);
+    }
+
+    /** Returns a mutable list of references to all columns of {@code plan}. */
+    public static List<Expression> getColumns(LogicalPlan plan) {
+        List<Expression> columns = new ArrayList<>();
+        plan.getColumnTypes().forEach(type -> columns.add(new ColumnReference(columns.size(), type)));
+        return columns;
+    }
+
+    /** Returns references to the columns of {@code plan} from {@code start} up to {@code end}, exclusive. */
+    public static List<Expression> getColumns(LogicalPlan plan, int start, int end) {
+        return List.copyOf(getColumns(plan).subList(start, end));
+    }
+
+    /** Returns a projection, or {@code input} if it would change nothing. */
+    public static LogicalPlan project(LogicalPlan input, List<Expression> expressions) {
+        return expressions.equals(getColumns(input)) ? input : new Project(input, List.copyOf(expressions));
+    }
+
+    public static LogicalPlan appendColumns(LogicalPlan input, List<Expression> expressions) {
+        return project(input, concatenate(getColumns(input), expressions));
+    }
+
+    public static LogicalPlan keepLeadingColumns(LogicalPlan input, int columnCount) {
+        return project(input, getColumns(input, 0, columnCount));
+    }
+
+    public static LogicalPlan filter(LogicalPlan input, List<Expression> conjuncts) {
+        return conjuncts.isEmpty() ? input : new Filter(input, Expressions.and(conjuncts));
+    }
+
+    /**
+     * Groups by SQL equality and returns the keys followed by the calls' results. Where equal values can look different,
+     * as 1.0 and 1.00 do, the group shows one of its own values rather than the normalized one.
+     */
+    public static LogicalPlan group(LogicalPlan input, List<Expression> keys, List<AggregateCall> calls) {
+        List<Expression> normalizedKeys = normalizeKeys(keys);
+        List<AggregateCall> allCalls = new ArrayList<>(calls);
+        List<Integer> outputIndexes = new ArrayList<>();
+        for (int index = 0; index < keys.size(); index++) {
+            Expression key = keys.get(index);
+            if (key.type().kind() == TypeKind.DOUBLE || key.equals(normalizedKeys.get(index))) {
+                outputIndexes.add(index);
+            } else {
+                outputIndexes.add(keys.size() + allCalls.size());
+                allCalls.add(AggregateCall.of(AggregateFunction.MIN, key, key.type()));
+            }
+        }
+        IntStream.range(0, calls.size()).forEach(index -> outputIndexes.add(keys.size() + index));
+        LogicalPlan aggregate = new Aggregate(input, normalizedKeys, List.copyOf(allCalls));
+        return project(
+                aggregate,
+                outputIndexes.stream().map(getColumns(aggregate)::get).toList());
+    }
+
+    /** Removes duplicate rows by SQL equality. */
+    public static LogicalPlan distinct(LogicalPlan input) {
+        return input.getColumnCount() == 0
+                ? new TopK(input, List.of(), List.of(), 0, 1)
+                : group(input, getColumns(input), List.of());
+    }
+
+    public static List<Expression> normalizeKeys(List<Expression> keys) {
+        return keys.stream().map(Calls::normalizeKey).toList();
+    }
+
+    public static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+        return Stream.<T>concat(first.stream(), second.stream()).toList();
+    }
+}

@@ -1,0 +1,34 @@
+package dev.lockstep.sql.parser;
+
+import java.util.Set;
+
+/** The keyword categories of PostgreSQL 15 that restrict where a word can be an identifier. */
+final class Keywords {
+    private static final Set<String> RESERVED = splitWords("""
+            all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create
+            current_catalog current_date current_role current_time current_timestamp current_user default deferrable
+            desc distinct do else end except false fetch for foreign from grant group having in initially intersect into
+            lateral leading limit localtime localtimestamp not null offset on only or order placing primary references
+            returning select session_user some symmetric table then to trailing true union unique user using variadic
+            when where window with""");
+
+    private static final Set<String> FUNCTION_NAME_ONLY = splitWords("""
+            authorization binary collation concurrently cross current_schema freeze full ilike inner is isnull join left
+            like natural notnull outer overlaps right similar tablesample verbose""");
+
+    private Keywords() {}
+
+    /** Returns whether {@code word} cannot name a table or column unless it is quoted. */
+    static boolean isReserved(String word) {
+        return RESERVED.contains(word) || FUNCTION_NAME_ONLY.contains(word);
+    }
+
+    /** Returns whether {@code word} is reserved but can name a function, as {@code left} does. */
+    static boolean isFunctionNameOnly(String word) {
+        return FUNCTION_NAME_ONLY.contains(word);
+    }
+
+    static Set<String> splitWords(String words) {
+        return Set.of(words.split("\\s+"));
+    }
+}

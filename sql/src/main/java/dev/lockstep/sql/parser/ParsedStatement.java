@@ -1,0 +1,17 @@
+package dev.lockstep.sql.parser;
+
+import dev.lockstep.sql.syntax.StatementSyntax;
+
+/**
+ * One syntactically valid statement. It is immutable and independent of any catalog, so it can be bound many times.
+ *
+ * @param text the statement's source text, which may contain secrets
+ * @param parameterCount the highest parameter number that occurs
+ */
+public record ParsedStatement(StatementSyntax syntax, String text, int parameterCount) {
+    /** Omits the text and the syntax tree, which may contain passwords. */
+    @Override
+    public String toString() {
+        return syntax.getClass().getSimpleName();
+    }
+}

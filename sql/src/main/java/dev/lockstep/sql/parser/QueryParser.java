@@ -1,0 +1,188 @@
+package dev.lockstep.sql.parser;
+
+import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
+import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.CommonTable;
+import dev.lockstep.sql.syntax.QuerySyntax.GroupingSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectItem;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
+import dev.lockstep.sql.syntax.QuerySyntax.SetOperator;
+import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
+import dev.lockstep.sql.syntax.TableSyntax;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses queries: WITH, SELECT, VALUES, set operations, ORDER BY and LIMIT. */
+final class QueryParser {
+    private static final Set<String> SELECT_LIST_TERMINATORS =
+            Keywords.splitWords("from where group having window union intersect except order limit offset fetch ) ;");
+
+    private final TokenStream tokens;
+    private final ExpressionParser expressions;
+    private final FromParser tables;
+
+    QueryParser(TokenStream tokens) {
+        this.tokens = tokens;
+        this.expressions = new ExpressionParser(tokens, this);
+        this.tables = new FromParser(tokens, expressions, this);
+    }
+
+    ExpressionParser getExpressionParser() {
+        return expressions;
+    }
+
+    /** Returns {@code SELECT columnNames FROM table}, with all columns if none is named. */
+    static SelectSyntax createTableQuery(TableSyntax table, List<String> columnNames) {
+        List<SelectItem> items = columnNames.isEmpty()
+                ? List.of(new SelectItem(new AllColumns(null), null))
+                : columnNames.stream()
+                        .map(name -> new SelectItem(new ColumnName(null, name), null))
+                        .toList();
+        return new SelectSyntax(false, List.of(), items, List.of(table), null, null, null, Map.of());
+    }
+
+    QuerySyntax parseQuery() {
+        return tokens.parseNested(() -> {
+            if (!tokens.accept("with")) {
+                return parseOrderedQuery();
+            }
+            tokens.refuse("WITH RECURSIVE", "recursive");
+            return new WithQuery(tokens.parseList(this::parseCommonTable), parseOrderedQuery());
+        });
+    }
+
+    QuerySyntax parseParenthesizedQuery() {
+        return tokens.parseParenthesized(this::parseQuery);
+    }
+
+    private CommonTable parseCommonTable() {
+        String name = tokens.expectIdentifier();
+        List<String> columnNames = tokens.parseOptionalIdentifiers();
+        tokens.expect("as");
+        if (!tokens.accept("materialized")) {
+            tokens.accept("not", "materialized");
+        }
+        return new CommonTable(name, columnNames, parseParenthesizedQuery());
+    }
+
+    private QuerySyntax parseOrderedQuery() {
+        QuerySyntax body = parseUnion();
+        List<SortItem> ordering = expressions.parseOrdering();
+        ExpressionSyntax offset = parseOffset();
+        ExpressionSyntax limit = null;
+        boolean withTies = false;
+        if (tokens.accept("limit")) {
+            limit = tokens.accept("all") ? new NullConstant() : expressions.parseExpression();
+        } else if (tokens.accept("fetch", "first") || tokens.accept("fetch", "next")) {
+            limit = tokens.isAt("row") || tokens.isAt("rows") ? new NumberConstant("1") : expressions.parseArithmetic();
+            tokens.acceptAny("row", "rows");
+            withTies = tokens.accept("with", "ties");
+            if (!withTies) {
+                tokens.expect("only");
+            }
+        }
+        offset = offset == null ? parseOffset() : offset;
+        tokens.refuse("a locking clause such as FOR UPDATE", "for");
+        if (ordering.isEmpty() && offset == null && limit == null) {
+            return body;
+        }
+        if (ordering.isEmpty()
+                && body instanceof OrderedQuery inner
+                && inner.limit() == null
+                && inner.offset() == null) {
+            return new OrderedQuery(inner.body(), inner.ordering(), offset, limit, withTies);
+        }
+        return new OrderedQuery(body, ordering, offset, limit, withTies);
+    }
+
+    private @Nullable ExpressionSyntax parseOffset() {
+        ExpressionSyntax offset = expressions.parseClause("offset");
+        if (offset != null) {
+            tokens.acceptAny("row", "rows");
+        }
+        return offset;
+    }
+
+    private QuerySyntax parseUnion() {
+        QuerySyntax left = parseIntersection();
+        while (tokens.isAt("union") || tokens.isAt("except")) {
+            SetOperator operator = tokens.advance().matches("union") ? SetOperator.UNION : SetOperator.EXCEPT;
+            left = new SetOperation(operator, parseSetQuantifier(), left, parseIntersection());
+        }
+        return left;
+    }
+
+    private QuerySyntax parseIntersection() {
+        QuerySyntax left = parseSimpleQuery();
+        while (tokens.accept("intersect")) {
+            left = new SetOperation(SetOperator.INTERSECT, parseSetQuantifier(), left, parseSimpleQuery());
+        }
+        return left;
+    }
+
+    private boolean parseSetQuantifier() {
+        return !tokens.accept("distinct") && tokens.accept("all");
+    }
+
+    private QuerySyntax parseSimpleQuery() {
+        if (tokens.isAt("(")) {
+            return parseParenthesizedQuery();
+        } else if (tokens.accept("values")) {
+            return parseValues();
+        } else if (tokens.accept("table")) {
+            return createTableQuery(tables.parseNamedTable(), List.of());
+        }
+        for (String keyword : List.of("insert", "update", "delete")) {
+            tokens.refuse("a data-modifying statement in or after WITH", keyword);
+        }
+        tokens.expect("select");
+        return parseSelect();
+    }
+
+    private ValuesSyntax parseValues() {
+        List<List<ExpressionSyntax>> rows =
+                tokens.parseList(() -> tokens.parseParenthesized(expressions::parseExpressions));
+        if (rows.stream().anyMatch(row -> row.size() != rows.getFirst().size())) {
+            throw tokens.createSyntaxError("VALUES lists must all be the same length");
+        }
+        return new ValuesSyntax(rows);
+    }
+
+    private SelectSyntax parseSelect() {
+        boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+        List<ExpressionSyntax> distinctKeys =
+                distinct && tokens.accept("on") ? tokens.parseParenthesized(expressions::parseExpressions) : List.of();
+        boolean isListEmpty =
+                !distinct && (tokens.isAtStatementEnd() || tokens.peek().matchesAny(SELECT_LIST_TERMINATORS));
+        List<SelectItem> items = isListEmpty ? List.of() : tokens.parseList(this::parseSelectItem);
+        tokens.refuse("SELECT INTO", "into");
+        List<TableSyntax> from = tokens.accept("from") ? tokens.parseList(tables::parseTable) : List.of();
+        ExpressionSyntax where = expressions.parseClause("where");
+        GroupingSyntax grouping =
+                tokens.accept("group", "by") ? new GroupingParser(tokens, expressions).parseGrouping() : null;
+        ExpressionSyntax having = expressions.parseClause("having");
+        Map<String, WindowSyntax> windows = new WindowParser(tokens, expressions).parseWindowClause();
+        return new SelectSyntax(distinct, distinctKeys, items, from, where, grouping, having, windows);
+    }
+
+    private SelectItem parseSelectItem() {
+        if (tokens.accept("*")) {
+            return new SelectItem(new AllColumns(null), null);
+        }
+        ExpressionSyntax expression = expressions.parseExpression();
+        boolean hasAlias =
+                !tokens.isAtAsOf() && (tokens.accept("as") || tokens.peek().isIdentifier());
+        return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.lockstep.sql.parser;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.parser.Token.Kind;
+import dev.lockstep.sql.statement.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements that need no name resolution: transaction control, settings and cursor movement. */
+final class SessionParser {
+    private final TokenStream tokens;
+
+    SessionParser(TokenStream tokens) {
+        this.tokens = tokens;
+    }
+
+    /** Parses the rest of the statement that starts with {@code keyword}, or returns null if it is not one of these. */
+    @Nullable
+    Statement parseCommand(String keyword) {
+        return switch (keyword) {
+            case "begin", "start" -> {
+                tokens.acceptAny("work", "transaction");
+                yield new Statement.Begin(parseTransactionModes());
+            }
+            case "commit", "end" -> parseTransactionEnd(new Statement.Commit());
+            case "rollback", "abort" -> parseTransactionEnd(new Statement.Rollback());
+            case "set" -> parseSet();
+            case "reset" -> new Statement.SetVariable(parseVariableName(), null, false);
+            case "show" -> new Statement.ShowVariable(parseVariableName());
+            case "fetch" -> parseFetch();
+            case "close" -> new Statement.CloseCursor(parseNameOrAll());
+            case "deallocate" -> {
+                tokens.accept("prepare");
+                yield new Statement.Deallocate(parseNameOrAll());
+            }
+            case "discard" -> {
+                tokens.expect("all");
+                yield new Statement.DiscardAll();
+            }
+            default -> null;
+        };
+    }
+
+    private @Nullable String parseNameOrAll() {
+        return tokens.accept("all") ? null : tokens.expectIdentifier();
+    }
+
+    /** Returns whether the modes include READ ONLY. Every isolation level gets the one that the engine provides. */
+    private boolean parseTransactionModes() {
+        boolean readOnly = false;
+        while (!tokens.isAtStatementEnd()) {
+            if (tokens.accept("isolation", "level")) {
+                if (!tokens.accept("repeatable", "read")
+                        && !tokens.accept("read", "committed")
+                        && !tokens.accept("read", "uncommitted")) {
+                    tokens.expect("serializable");
+                }
+            } else if (tokens.accept("read", "only")) {
+                readOnly = true;
+            } else if (!tokens.accept("deferrable") && !tokens.accept("not", "deferrable")) {
+                tokens.expect("read", "write");
+                readOnly = false;
+            }
+            tokens.accept(",");
+        }
+        return readOnly;
+    }
+
+    private Statement parseTransactionEnd(Statement statement) {
+        tokens.acceptAny("work", "transaction");
+        tokens.refuse("ROLLBACK TO SAVEPOINT", "to");
+        tokens.refuse("a prepared transaction", "prepared");
+        tokens.refuse("AND CHAIN", "and", "chain");
+        tokens.accept("and", "no", "chain");
+        return statement;
+    }
+
+    private Statement parseSet() {
+        if (tokens.accept("session", "characteristics", "as", "transaction")) {
+            return new Statement.SetVariable(
+                    "default_transaction_read_only", parseTransactionModes() ? "on" : "off", false);
+        } else if (tokens.accept("transaction")) {
+            return new Statement.SetVariable("transaction_read_only", parseTransactionModes() ? "on" : "off", true);
+        }
+        boolean isLocal = !tokens.accept("session") && tokens.accept("local");
+        tokens.refuse("SET ROLE", "role");
+        tokens.refuse("SET SESSION AUTHORIZATION", "authorization");
+        boolean isTimeZone = tokens.isAt("time", "zone");
+        String name = parseVariableName();
+        if (!isTimeZone && !tokens.accept("to")) {
+            tokens.expect("=");
+        }
+        String value = tokens.accept("default")
+                ? null
+                : String.join(", ", tokens.parseList(() -> OptionParser.parseValue(tokens)));
+        return new Statement.SetVariable(name, value, isLocal);
+    }
+
+    private String parseVariableName() {
+        if (tokens.accept("time", "zone")) {
+            return "timezone";
+        } else if (tokens.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        return Ascii.toLowerCase(OptionParser.parseName(tokens));
+    }
+
+    private Statement parseFetch() {
+        for (String direction : List.of("prior", "first", "last", "absolute", "relative", "backward", "-")) {
+            tokens.refuse("FETCH in any direction but forward", direction);
+        }
+        long rowCount = 1;
+        if (!tokens.accept("next")) {
+            tokens.accept("forward");
+            if (tokens.accept("all")) {
+                rowCount = Statement.Fetch.ALL_ROWS;
+            } else if (tokens.isAt(Kind.NUMBER)) {
+                rowCount = tokens.expectInteger();
+            }
+        }
+        if (rowCount == 0) {
+            throw SqlErrors.createUnsupported("FETCH 0");
+        }
+        tokens.acceptAny("from", "in");
+        return new Statement.Fetch(tokens.expectIdentifier(), rowCount);
+    }
+}

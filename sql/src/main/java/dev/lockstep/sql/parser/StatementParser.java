@@ -1,0 +1,180 @@
+package dev.lockstep.sql.parser;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.parser.Token.Kind;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax;
+import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.CopyFromSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.CopyToSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateView;
+import dev.lockstep.sql.syntax.StatementSyntax.DeclareSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.ExplainSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.ExplainViewSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
+import dev.lockstep.sql.syntax.StatementSyntax.SessionCommand;
+import dev.lockstep.sql.syntax.StatementSyntax.SubscribeSyntax;
+import dev.lockstep.sql.syntax.TableSyntax.NamedTable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Dispatches on a statement's first keyword, and parses the statements that wrap a query or a subscription. */
+final class StatementParser {
+    private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
+            analyze call checkpoint cluster comment do execute import listen load lock merge move notify prepare reassign
+            refresh reindex release savepoint security unlisten vacuum""");
+    private static final Set<String> LEGACY_COPY_OPTIONS = Set.of("delimiter", "null", "quote", "escape", "encoding");
+
+    private final TokenStream tokens;
+    private final QueryParser queries;
+
+    StatementParser(TokenStream tokens) {
+        this.tokens = tokens;
+        this.queries = new QueryParser(tokens);
+    }
+
+    StatementSyntax parseStatement() {
+        if (tokens.isAtQuery() || tokens.isAt("subscribe")) {
+            return parseRowSource();
+        }
+        Token first = tokens.advance();
+        String keyword = first.kind() == Kind.WORD ? first.text() : "";
+        return switch (keyword) {
+            case "insert" -> new WriteParser(tokens, queries).parseInsert();
+            case "update" -> new WriteParser(tokens, queries).parseUpdate();
+            case "delete" -> new WriteParser(tokens, queries).parseDelete();
+            case "truncate" -> new WriteParser(tokens, queries).parseTruncate();
+            case "create", "alter", "drop" -> parseDefinition(keyword);
+            case "grant", "revoke" -> new AccessParser(tokens).parseGrants(keyword.equals("grant"));
+            case "copy" -> parseCopy();
+            case "declare" -> parseDeclare();
+            case "explain" -> parseExplain();
+            default -> parseSessionCommand(keyword, first);
+        };
+    }
+
+    private StatementSyntax parseSessionCommand(String keyword, Token first) {
+        Statement statement = new SessionParser(tokens).parseCommand(keyword);
+        if (statement != null) {
+            return new SessionCommand(statement);
+        } else if (UNSUPPORTED_COMMANDS.contains(keyword)) {
+            throw SqlErrors.createUnsupported(Ascii.toUpperCase(keyword));
+        }
+        throw tokens.createSyntaxError(first, "expected a statement");
+    }
+
+    private StatementSyntax parseDefinition(String keyword) {
+        if (tokens.acceptAny("user", "role")) {
+            AccessParser parser = new AccessParser(tokens);
+            return keyword.equals("drop")
+                    ? parser.parseDropUsers()
+                    : parser.parseUserDefinition(keyword.equals("create"));
+        }
+        SchemaParser parser = new SchemaParser(tokens, queries);
+        return switch (keyword) {
+            case "create" -> parser.parseCreate();
+            case "alter" -> parser.parseAlter();
+            default -> parser.parseDrop();
+        };
+    }
+
+    private StatementSyntax parseRowSource() {
+        if (tokens.accept("subscribe")) {
+            return parseSubscribe();
+        }
+        QuerySyntax query = queries.parseQuery();
+        return new QueryStatement(
+                query, tokens.accept("as", "of") ? queries.getExpressionParser().parseExpression() : null);
+    }
+
+    private StatementSyntax parseSubscribe() {
+        tokens.accept("to");
+        List<String> viewNames = tokens.parseList(tokens::expectRelationName);
+        Map<String, String> options = OptionParser.parseWithOptions(tokens);
+        ExpressionSyntax after = queries.getExpressionParser().parseClause("after");
+        return new SubscribeSyntax(
+                viewNames, options.isEmpty() ? OptionParser.parseWithOptions(tokens) : options, after);
+    }
+
+    private StatementSyntax parseDeclare() {
+        String cursorName = tokens.expectIdentifier();
+        tokens.refuse("a BINARY cursor", "binary");
+        tokens.acceptAny("insensitive", "asensitive");
+        tokens.refuse("a SCROLL cursor", "scroll");
+        tokens.accept("no", "scroll");
+        tokens.expect("cursor");
+        boolean withHold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
+        tokens.expect("for");
+        return new DeclareSyntax(cursorName, withHold, parseRowSource());
+    }
+
+    private StatementSyntax parseExplain() {
+        tokens.refuse("EXPLAIN ANALYZE", "analyze");
+        if (tokens.isAt("(") && !tokens.isAtParenthesizedQuery()) {
+            throw SqlErrors.createUnsupported("EXPLAIN with options");
+        }
+        tokens.accept("verbose");
+        if (tokens.isAtQuery()) {
+            return new ExplainSyntax(queries.parseQuery());
+        } else if (tokens.accept("create")) {
+            if (new SchemaParser(tokens, queries).parseCreate() instanceof CreateView view) {
+                return new ExplainSyntax(view.query());
+            }
+        } else if (tokens.accept("dataflow")) {
+            return new ExplainViewSyntax(null);
+        } else if (tokens.accept("materialized", "view")
+                || tokens.accept("view")
+                || !tokens.peek().matchesAny(Set.of("insert", "update", "delete"))) {
+            return new ExplainViewSyntax(tokens.expectRelationName());
+        }
+        throw SqlErrors.createUnsupported("EXPLAIN of anything but a query or a view");
+    }
+
+    private StatementSyntax parseCopy() {
+        StatementSyntax source;
+        if (tokens.isAt("(")) {
+            source = tokens.parseParenthesized(this::parseRowSource);
+        } else {
+            String name = tokens.expectRelationName();
+            List<String> columnNames = tokens.parseOptionalIdentifiers();
+            if (tokens.accept("from")) {
+                return new CopyFromSyntax(name, columnNames, parseCopyOptions("stdin"));
+            }
+            source = new QueryStatement(QueryParser.createTableQuery(new NamedTable(name, true), columnNames), null);
+        }
+        tokens.expect("to");
+        return new CopyToSyntax(source, parseCopyOptions("stdout"));
+    }
+
+    private Map<String, String> parseCopyOptions(String stream) {
+        if (tokens.isAt(Kind.STRING) || tokens.isAt("program")) {
+            throw SqlErrors.createUnsupported("COPY with a file or program on the server");
+        }
+        tokens.expect(stream);
+        tokens.accept("with");
+        Map<String, String> options = tokens.isAt("(") ? OptionParser.parseOptions(tokens) : parseLegacyCopyOptions();
+        tokens.refuse("COPY with WHERE", "where");
+        return options;
+    }
+
+    private Map<String, String> parseLegacyCopyOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        while (true) {
+            if (tokens.isAt("csv") || tokens.isAt("binary")) {
+                options.put("format", tokens.advance().text());
+            } else if (tokens.isAt("header") || tokens.isAt("freeze")) {
+                options.put(tokens.advance().text(), "true");
+            } else if (tokens.peek().matchesAny(LEGACY_COPY_OPTIONS)) {
+                String name = tokens.advance().text();
+                tokens.accept("as");
+                options.put(name, tokens.expectString());
+            } else {
+                return options;
+            }
+        }
+    }
+}

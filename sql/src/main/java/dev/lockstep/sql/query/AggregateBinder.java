@@ -1,0 +1,94 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Binds aggregate and GROUPING calls to variables. As in PostgreSQL, a call belongs to the innermost query that
+ * provides one of the columns in its arguments, which may be an enclosing query.
+ */
+final class AggregateBinder {
+    private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+    private final Scope scope;
+
+    AggregateBinder(Scope scope) {
+        this.scope = scope;
+    }
+
+    Expression bindAggregate(FunctionCall call) {
+        List<Expression> arguments = Aggregates.bindArguments(call, scope);
+        Expression filter = call.filter() == null ? null : scope.bindCondition(call.filter());
+        List<SortKey> ordering = scope.bindOrdering(call.ordering());
+        List<Expression> sortExpressions =
+                ordering.stream().map(SortKey::expression).toList();
+        if (call.distinct()
+                && !arguments.stream().map(Coercions::resolveUnknown).toList().containsAll(sortExpressions)) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        QueryLevel owner = findOwner(Plans.concatenate(
+                arguments, filter == null ? sortExpressions : Plans.concatenate(sortExpressions, List.of(filter))));
+        return new Aggregates(call, arguments, filter, (function, primitiveArguments, type) -> {
+                    boolean distinct =
+                            call.distinct() && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
+                    List<SortKey> primitiveOrdering = function == AggregateFunction.STRING_AGG ? ordering : List.of();
+                    return owner.getAggregates()
+                            .computeIfAbsent(
+                                    new AggregateCall(function, primitiveArguments, distinct, primitiveOrdering, type),
+                                    _ -> createResult(owner, type));
+                })
+                .expand();
+    }
+
+    Expression bindGrouping(List<Expression> arguments) {
+        if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
+            throw LockstepException.format(
+                    ErrorCode.SYNTAX_ERROR, "GROUPING takes 1 to %d arguments", MAX_GROUPING_ARGUMENT_COUNT);
+        }
+        QueryLevel owner = findOwner(arguments);
+        return owner.getGroupingCalls().computeIfAbsent(arguments, _ -> createResult(owner, DataType.INTEGER));
+    }
+
+    private ColumnReference createResult(QueryLevel owner, DataType type) {
+        return scope.context().createVariable(new VariableDefinition.GroupResult(owner), type);
+    }
+
+    private QueryLevel findOwner(List<Expression> operands) {
+        QueryLevel owner = listLevels(Variables.collect(operands))
+                .max(Comparator.comparingInt(QueryLevel::getId))
+                .orElse(scope.level());
+        if (Variables.collect(operands).stream()
+                .anyMatch(variable ->
+                        scope.context().getDefinition(variable).level().getId() > owner.getId())) {
+            throw SqlErrors.createUnsupported("a subquery in an aggregate of an enclosing query");
+        }
+        owner.getClause().checkAllowsAggregates();
+        return owner;
+    }
+
+    /** Returns the levels of the columns and results that {@code variables} read, looking into subqueries. */
+    private Stream<QueryLevel> listLevels(Set<ColumnReference> variables) {
+        return variables.stream()
+                .map(scope.context()::getDefinition)
+                .flatMap(definition -> definition.isComputedOnDemand()
+                        ? listLevels(definition.getDependencies())
+                        : Stream.of(definition.level()));
+    }
+}

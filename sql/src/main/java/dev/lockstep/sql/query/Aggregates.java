@@ -1,0 +1,188 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Expresses one call of a SQL aggregate in terms of the primitive {@link AggregateFunction}s, for groups and windows. */
+final class Aggregates {
+    private static final Set<String> NAMES = Set.of(
+            "count",
+            "sum",
+            "avg",
+            "min",
+            "max",
+            "bool_and",
+            "every",
+            "bool_or",
+            "string_agg",
+            "variance",
+            "var_samp",
+            "var_pop",
+            "stddev",
+            "stddev_samp",
+            "stddev_pop");
+    private static final Literal ZERO = new Literal(0L, DataType.INTEGER);
+    private static final Literal ONE = new Literal(1L, DataType.INTEGER);
+
+    /** Adds a primitive aggregate to the query and returns its result. */
+    @FunctionalInterface
+    interface PrimitiveFactory {
+        Expression create(AggregateFunction function, List<Expression> arguments, DataType type);
+    }
+
+    private final FunctionCall call;
+    private final List<Expression> arguments;
+    private final @Nullable Expression filter;
+    private final PrimitiveFactory primitives;
+
+    Aggregates(
+            FunctionCall call, List<Expression> arguments, @Nullable Expression filter, PrimitiveFactory primitives) {
+        this.call = call;
+        this.arguments = arguments;
+        this.filter = filter;
+        this.primitives = primitives;
+    }
+
+    static boolean isAggregate(String name) {
+        return NAMES.contains(name);
+    }
+
+    /** Binds the arguments of a call; {@code count(*)} has none. */
+    static List<Expression> bindArguments(FunctionCall call, Scope scope) {
+        boolean countsRows = call.name().equals("count")
+                && !call.distinct()
+                && call.arguments().equals(List.of(new AllColumns(null)));
+        return countsRows ? List.of() : scope.bindAll(call.arguments());
+    }
+
+    Expression expand() {
+        if (call.arguments().size() != (call.name().equals("string_agg") ? 2 : 1)) {
+            throw createUndefinedFunction();
+        } else if (arguments.isEmpty()) {
+            return filter == null ? primitives.create(AggregateFunction.COUNT, List.of(), DataType.BIGINT) : count(ONE);
+        }
+        Expression value = Coercions.resolveUnknown(arguments.getFirst());
+        Expression countedValue = call.distinct() ? Calls.normalizeKey(value) : value;
+        return switch (call.name()) {
+            case "count" -> count(countedValue);
+            case "sum" -> sum(countedValue);
+            case "avg" -> Calls.bindAverage(sum(countedValue), count(countedValue));
+            case "min" -> findExtremum(AggregateFunction.MIN, value);
+            case "max" -> findExtremum(AggregateFunction.MAX, value);
+            case "bool_and", "every" -> Expressions.not(testAny(true));
+            case "bool_or" -> testAny(false);
+            case "string_agg" ->
+                primitives.create(
+                        AggregateFunction.STRING_AGG,
+                        List.of(applyFilter(coerceArgument(0, DataType.TEXT)), coerceArgument(1, DataType.TEXT)),
+                        DataType.TEXT);
+            default -> computeDispersion(countedValue);
+        };
+    }
+
+    private Expression count(Expression value) {
+        return primitives.create(AggregateFunction.COUNT, List.of(applyFilter(value)), DataType.BIGINT);
+    }
+
+    private Expression sum(Expression value) {
+        if (!isNumber(value.type()) && value.type().kind() != TypeKind.INTERVAL) {
+            throw createUndefinedFunction();
+        }
+        return primitives.create(AggregateFunction.SUM, List.of(applyFilter(value)), Calls.getSumType(value.type()));
+    }
+
+    private Expression findExtremum(AggregateFunction function, Expression value) {
+        Expression argument = value.type().isText() ? coerceArgument(0, DataType.TEXT) : value;
+        return primitives.create(function, List.of(applyFilter(argument)), argument.type());
+    }
+
+    /** Returns whether any value is true, or false if {@code negated}; NULL if all values are NULL. */
+    private Expression testAny(boolean negated) {
+        Expression value = coerceArgument(0, DataType.BOOLEAN);
+        Expression matchCount = count(restrict(negated ? Expressions.not(value) : value, ONE));
+        return restrict(
+                Calls.bind(ScalarFunction.GREATER, count(value), ZERO),
+                Calls.bind(ScalarFunction.GREATER, matchCount, ZERO));
+    }
+
+    /** Computes (n sum(x^2) - sum(x)^2) / (n (n - 1)), or over n^2 for a population, in exact arithmetic. */
+    private Expression computeDispersion(Expression argument) {
+        if (!isNumber(argument.type())) {
+            throw createUndefinedFunction();
+        } else if (call.distinct()) {
+            throw SqlErrors.createUnsupported(call.name() + "(DISTINCT ...)");
+        }
+        Expression value = castToNumeric(argument);
+        Expression count = castToNumeric(count(value));
+        Expression sum = sum(value);
+        Expression numerator =
+                Calls.bind(ScalarFunction.SUBTRACT, multiply(count, sum(multiply(value, value))), multiply(sum, sum));
+        Expression degreesOfFreedom =
+                call.name().endsWith("_pop") ? count : Calls.bind(ScalarFunction.SUBTRACT, count, ONE);
+        Expression variance = Calls.bind(ScalarFunction.DIVIDE, numerator, multiply(count, degreesOfFreedom));
+        Expression result = Calls.bindCase(
+                List.of(
+                        new When(Calls.bind(ScalarFunction.LESS, degreesOfFreedom, ONE), Constants.createUntyped(null)),
+                        new When(Calls.bind(ScalarFunction.EQUAL, numerator, ZERO), ZERO)),
+                call.name().startsWith("stddev") ? Calls.bind(ScalarFunction.SQRT, variance) : variance);
+        return argument.type().kind() == TypeKind.DOUBLE
+                ? Coercions.coerce(result, DataType.DOUBLE, CoercionContext.EXPLICIT)
+                : result;
+    }
+
+    /** Every aggregate skips NULL, so FILTER replaces the value of a rejected row by NULL. */
+    private Expression applyFilter(Expression value) {
+        return filter == null ? value : restrict(filter, value);
+    }
+
+    private Expression coerceArgument(int index, DataType type) {
+        Expression argument = arguments.get(index);
+        if (!Coercions.canCoerce(argument.type(), type, CoercionContext.IMPLICIT)) {
+            throw createUndefinedFunction();
+        }
+        return Coercions.coerce(argument, type, CoercionContext.IMPLICIT);
+    }
+
+    private LockstepException createUndefinedFunction() {
+        String types = arguments.stream()
+                .map(argument -> argument.type().kind().getSqlName())
+                .collect(Collectors.joining(", "));
+        return LockstepException.format(
+                ErrorCode.UNDEFINED_FUNCTION, "function %s(%s) does not exist", call.name(), types);
+    }
+
+    private static Expression restrict(Expression condition, Expression value) {
+        return new Case(List.of(new When(condition, value)), new Literal(null, value.type()), value.type());
+    }
+
+    private static Expression multiply(Expression left, Expression right) {
+        return Calls.bind(ScalarFunction.MULTIPLY, left, right);
+    }
+
+    private static Expression castToNumeric(Expression value) {
+        return Coercions.coerce(value, DataType.NUMERIC, CoercionContext.EXPLICIT);
+    }
+
+    private static boolean isNumber(DataType type) {
+        return type.isInteger() || type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DOUBLE;
+    }
+}

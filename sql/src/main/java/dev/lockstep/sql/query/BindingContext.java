@@ -1,0 +1,156 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Failure;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.decorrelation.Variables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of binding one statement: its catalog, parameters, variables and the relations that it reads. */
+public final class BindingContext {
+    private static final int MAX_PLAN_DEPTH = 1000;
+    private static final int MAX_TABLE_REFERENCE_COUNT = 2000;
+
+    private final Catalog catalog;
+    private final List<Expression> parameters;
+    private final Map<Integer, DataType> inferredParameterTypes = new HashMap<>();
+    private final List<VariableDefinition> variables = new ArrayList<>();
+    private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
+    private int levelCount;
+    private int tableReferenceCount;
+    private int nestingDepth;
+
+    /** Creates a context in which {@code $n} is element {@code n - 1} of {@code parameters}. */
+    public BindingContext(Catalog catalog, List<Expression> parameters) {
+        this.catalog = catalog;
+        this.parameters = parameters;
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the relations that the statement's queries name directly. */
+    public SortedSet<Integer> getReferencedRelationIds() {
+        return referencedRelationIds;
+    }
+
+    /** Returns the type that the finished expressions gave a parameter; text if they gave none. */
+    public DataType getInferredParameterType(int index) {
+        return inferredParameterTypes.getOrDefault(index, DataType.TEXT);
+    }
+
+    /** Returns a completely bound expression in its final form, with constants folded. */
+    public Expression finish(Expression expression) {
+        if (expression instanceof Literal) {
+            return expression;
+        }
+        return Expressions.transform(SqlLimits.checkExpressionSize(expression), node -> {
+            if (node instanceof Parameter parameter && !parameter.type().isText()) {
+                inferredParameterTypes.putIfAbsent(
+                        parameter.index(), DataType.of(parameter.type().kind()));
+            }
+            return ConstantFolder.foldNode(node);
+        });
+    }
+
+    /** Returns a completely bound plan with each expression in its final form. */
+    public LogicalPlan finish(LogicalPlan plan) {
+        IdentityHashMap<LogicalPlan, Integer> depths = new IdentityHashMap<>();
+        for (LogicalPlan node : LogicalPlans.listNodes(plan)) {
+            int depth = 1
+                    + node.getInputs().stream()
+                            .mapToInt(input -> depths.getOrDefault(input, 0))
+                            .max()
+                            .orElse(0);
+            SqlLimits.checkLimit("plan depth", depth, MAX_PLAN_DEPTH);
+            depths.put(node, depth);
+        }
+        return LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
+    }
+
+    /**
+     * Evaluates a constant bigint, such as a LIMIT. While a statement is only described, a parameter counts as 1.
+     *
+     * @param clauseName what the value is, for error messages
+     */
+    public @Nullable Long evaluateBigint(Expression expression, String clauseName) {
+        Expression value = finish(Coercions.coerce(expression, DataType.BIGINT, CoercionContext.ASSIGNMENT));
+        if (Expressions.containsNode(value, node -> node instanceof Parameter)) {
+            return 1L;
+        }
+        return (Long) requireLiteral(value, clauseName).value();
+    }
+
+    /** Returns a finished expression as a literal, or throws the error that it yields. */
+    public static Literal requireLiteral(Expression expression, String clauseName) {
+        if (expression instanceof Literal literal) {
+            return literal;
+        } else if (expression instanceof Failure failure) {
+            throw LockstepException.format(
+                    failure.code(), "%s in %s", failure.code().getWireName().replace('_', ' '), clauseName);
+        }
+        throw SqlErrors.createUnsupported("a non-constant " + clauseName);
+    }
+
+    Expression getParameter(int index) {
+        if (index >= parameters.size()) {
+            throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "there is no parameter $%d", index + 1);
+        }
+        return parameters.get(index);
+    }
+
+    CatalogRelation referenceRelation(String name) {
+        CatalogRelation relation = catalog.getRelation(name);
+        referencedRelationIds.add(relation.id());
+        return relation;
+    }
+
+    void countTableReference() {
+        SqlLimits.checkLimit("table reference count", ++tableReferenceCount, MAX_TABLE_REFERENCE_COUNT);
+    }
+
+    QueryLevel createLevel(Clause clause) {
+        return new QueryLevel(levelCount++, clause);
+    }
+
+    ColumnReference createVariable(VariableDefinition definition, DataType type) {
+        variables.add(definition);
+        return Variables.create(variables.size() - 1, type);
+    }
+
+    VariableDefinition getDefinition(ColumnReference variable) {
+        return variables.get(Variables.getId(variable));
+    }
+
+    /** Runs a recursive step, bounding the depth of the recursion. */
+    <T> T bindNested(Supplier<T> step) {
+        SqlLimits.checkNestingDepth(++nestingDepth);
+        T result = step.get();
+        nestingDepth--;
+        return result;
+    }
+}

@@ -1,0 +1,81 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.And;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.Coalesce;
+import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.SqlLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Applies binary operators to rows, field by field. A scalar is a row with one field. */
+final class Comparisons {
+    private Comparisons() {}
+
+    static Expression applyOperator(String symbol, List<Expression> left, List<Expression> right) {
+        checkEqualSizes(left, right);
+        if (left.size() == 1) {
+            return applyToField(symbol, left, right, 0);
+        }
+        return SqlLimits.checkExpressionSize(
+                switch (symbol) {
+                    case "=" -> new And(applyToFields(symbol, left, right));
+                    case "<>" -> new Or(applyToFields(symbol, left, right));
+                    case "<", "<=", ">", ">=" -> compareLexicographically(symbol, left, right);
+                    default -> throw SqlErrors.createUnsupported("the operator " + symbol + " on rows");
+                });
+    }
+
+    /** Applies an operator that must yield a boolean, as under ANY and ALL. */
+    static Expression applyPredicate(String symbol, List<Expression> left, List<Expression> right) {
+        return Coercions.coerceToBoolean(applyOperator(symbol, left, right), "ANY or ALL");
+    }
+
+    /** Returns IS NOT DISTINCT FROM. */
+    static Expression compareNullSafe(List<Expression> left, List<Expression> right) {
+        checkEqualSizes(left, right);
+        return Expressions.and(IntStream.range(0, left.size())
+                .mapToObj(index -> Calls.bind(ScalarFunction.IS_NOT_DISTINCT_FROM, left.get(index), right.get(index)))
+                .toList());
+    }
+
+    /** The first pair of fields that is not equal decides. */
+    private static Expression compareLexicographically(String symbol, List<Expression> left, List<Expression> right) {
+        int lastIndex = left.size() - 1;
+        List<When> branches = new ArrayList<>();
+        for (int index = 0; index < lastIndex; index++) {
+            Expression isEqual =
+                    new Coalesce(List.of(applyToField("=", left, right, index), Expressions.FALSE), DataType.BOOLEAN);
+            branches.add(new When(Expressions.not(isEqual), applyToField(symbol, left, right, index)));
+        }
+        return new Case(branches, applyToField(symbol, left, right, lastIndex), DataType.BOOLEAN);
+    }
+
+    private static List<Expression> applyToFields(String symbol, List<Expression> left, List<Expression> right) {
+        return IntStream.range(0, left.size())
+                .mapToObj(index -> applyToField(symbol, left, right, index))
+                .toList();
+    }
+
+    private static Expression applyToField(String symbol, List<Expression> left, List<Expression> right, int index) {
+        return Calls.bindOperator(symbol, List.of(left.get(index), right.get(index)));
+    }
+
+    private static void checkEqualSizes(List<Expression> left, List<Expression> right) {
+        if (left.size() != right.size()) {
+            throw LockstepException.format(
+                    ErrorCode.SYNTAX_ERROR, "cannot compare %d values with %d values", left.size(), right.size());
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.And;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Now;
+import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.CaseBranch;
+import dev.lockstep.sql.syntax.ExpressionSyntax.CaseSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Conjunction;
+import dev.lockstep.sql.syntax.ExpressionSyntax.DefaultMarker;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Disjunction;
+import dev.lockstep.sql.syntax.ExpressionSyntax.DistinctTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ExistsTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Negation;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NullTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.OperatorCall;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ParameterMarker;
+import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedList;
+import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
+import dev.lockstep.sql.syntax.ExpressionSyntax.RangeTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
+import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Resolves the names and types of a scalar expression. Subqueries, aggregates and window functions become variables. */
+final class ExpressionBinder {
+    private static final Map<String, DataType> CLOCK_FUNCTION_TYPES = Map.of(
+            "current_timestamp",
+            DataType.TIMESTAMPTZ,
+            "localtimestamp",
+            DataType.TIMESTAMP,
+            "current_date",
+            DataType.DATE);
+
+    private final Scope scope;
+
+    ExpressionBinder(Scope scope) {
+        this.scope = scope;
+    }
+
+    Expression bind(ExpressionSyntax syntax) {
+        return scope.context().bindNested(() -> bindNode(syntax));
+    }
+
+    private Expression bindNode(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case NumberConstant number -> Constants.parseNumber(number.text());
+            case StringConstant string -> Constants.createUntyped(string.value());
+            case BooleanConstant constant -> new Literal(constant.value(), DataType.BOOLEAN);
+            case NullConstant _ -> Constants.createUntyped(null);
+            case ParameterMarker parameter -> scope.context().getParameter(parameter.index());
+            case ColumnName column -> scope.resolveColumn(column);
+            case OperatorCall call -> bindOperator(call);
+            case Conjunction conjunction ->
+                new And(conjunction.operands().stream()
+                        .map(scope::bindCondition)
+                        .toList());
+            case Disjunction disjunction ->
+                new Or(disjunction.operands().stream().map(scope::bindCondition).toList());
+            case Negation negation -> Expressions.not(scope.bindCondition(negation.operand()));
+            case NullTest test -> bindNullTest(test);
+            case BooleanTest test ->
+                Calls.bind(
+                        ScalarFunction.IS_NOT_DISTINCT_FROM,
+                        scope.bindCondition(test.operand()),
+                        new Literal(test.value(), DataType.BOOLEAN));
+            case DistinctTest test ->
+                Expressions.not(Comparisons.compareNullSafe(bindFields(test.left()), bindFields(test.right())));
+            case RangeTest test -> bindRangeTest(test);
+            case QuantifiedList list -> bindQuantifiedList(list);
+            case QuantifiedSubquery subquery ->
+                new SubqueryBinder(scope).bindQuantified(subquery, bindFields(subquery.operand()));
+            case ExistsTest test -> new SubqueryBinder(scope).bindExists(test.query());
+            case ScalarSubquery subquery -> new SubqueryBinder(scope).bindScalar(subquery.query());
+            case CaseSyntax caseSyntax -> bindCase(caseSyntax);
+            case TypeCast cast ->
+                Coercions.coerce(bind(cast.operand()), TypeNames.resolve(cast.type()), CoercionContext.EXPLICIT);
+            case FunctionCall call -> bindFunction(call);
+            case RowConstructor _, AllColumns _ ->
+                throw SqlErrors.createUnsupported("a row value outside a comparison");
+            case DefaultMarker _ ->
+                throw new LockstepException(ErrorCode.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+        };
+    }
+
+    /** Binds the fields of a row constructor, or any other expression as a row with one field. */
+    private List<Expression> bindFields(ExpressionSyntax syntax) {
+        return syntax instanceof RowConstructor row ? scope.bindAll(row.fields()) : List.of(bind(syntax));
+    }
+
+    private Expression bindOperator(OperatorCall call) {
+        List<ExpressionSyntax> operands = call.operands();
+        if (operands.size() != 2) {
+            return Calls.bindOperator(call.symbol(), scope.bindAll(operands));
+        }
+        return Comparisons.applyOperator(
+                call.symbol(), bindFields(operands.getFirst()), bindFields(operands.getLast()));
+    }
+
+    private Expression bindNullTest(NullTest test) {
+        return Expressions.and(bindFields(test.operand()).stream()
+                .map(field -> Calls.bind(ScalarFunction.IS_NULL, Coercions.resolveUnknown(field)))
+                .map(isNull -> test.negated() ? Expressions.not(isNull) : isNull)
+                .toList());
+    }
+
+    private Expression bindRangeTest(RangeTest test) {
+        List<Expression> operand = bindFields(test.operand());
+        List<Expression> lower = bindFields(test.lower());
+        List<Expression> upper = bindFields(test.upper());
+        Expression inRange = testRange(operand, lower, upper);
+        return SqlLimits.checkExpressionSize(
+                test.symmetric() ? new Or(List.of(inRange, testRange(operand, upper, lower))) : inRange);
+    }
+
+    private static Expression testRange(List<Expression> operand, List<Expression> start, List<Expression> end) {
+        return new And(List.of(
+                Comparisons.applyOperator(">=", operand, start), Comparisons.applyOperator("<=", operand, end)));
+    }
+
+    private Expression bindQuantifiedList(QuantifiedList list) {
+        List<Expression> operand = bindFields(list.operand());
+        List<Expression> comparisons = list.elements().stream()
+                .map(element -> Comparisons.applyPredicate(list.symbol(), operand, bindFields(element)))
+                .toList();
+        return SqlLimits.checkExpressionSize(list.isAll() ? Expressions.and(comparisons) : Expressions.or(comparisons));
+    }
+
+    private Expression bindCase(CaseSyntax syntax) {
+        Expression operand = syntax.operand() == null ? null : scope.bindTyped(syntax.operand());
+        List<When> branches = new ArrayList<>();
+        for (CaseBranch branch : syntax.branches()) {
+            Expression condition = operand == null
+                    ? scope.bindCondition(branch.condition())
+                    : Calls.bind(ScalarFunction.EQUAL, operand, bind(branch.condition()));
+            branches.add(new When(condition, bind(branch.result())));
+        }
+        Expression result = Calls.bindCase(branches, bind(syntax.otherwise()));
+        return operand == null ? result : SqlLimits.checkExpressionSize(result);
+    }
+
+    private Expression bindFunction(FunctionCall call) {
+        if (call.window() != null) {
+            return new WindowBinder(scope, call, call.window()).bind();
+        } else if (Aggregates.isAggregate(call.name())) {
+            return new AggregateBinder(scope).bindAggregate(call);
+        } else if (call.distinct() || call.filter() != null || !call.ordering().isEmpty()) {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE,
+                    "DISTINCT, ORDER BY or FILTER specified, but %s is not a supported aggregate function",
+                    call.name());
+        } else if (WindowBinder.isWindowFunction(call.name())) {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", call.name());
+        } else if (call.name().equals("grouping")) {
+            return new AggregateBinder(scope).bindGrouping(scope.bindAll(call.arguments()));
+        }
+        return SqlLimits.checkExpressionSize(bindScalarFunction(call.name(), scope.bindAll(call.arguments())));
+    }
+
+    private static Expression bindScalarFunction(String name, List<Expression> arguments) {
+        DataType clockType = arguments.isEmpty() ? CLOCK_FUNCTION_TYPES.get(name) : null;
+        return clockType == null
+                ? Calls.bindFunction(name, arguments)
+                : Coercions.coerce(new Now(), clockType, CoercionContext.EXPLICIT);
+    }
+}

@@ -1,0 +1,119 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.plan.logical.WindowFrame;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FrameBound;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FrameBoundKind;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FrameSyntax;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a window frame. A RANGE offset may widen the type of the sort key, so the ordering is a result too. */
+final class FrameBinder {
+    private final Scope scope;
+    private final WindowFrame frame;
+    private List<SortKey> ordering;
+
+    FrameBinder(Scope scope, List<SortKey> ordering, @Nullable FrameSyntax syntax) {
+        this.scope = scope;
+        this.ordering = ordering;
+        this.frame = syntax == null ? WindowFrame.DEFAULT : bindFrame(syntax);
+    }
+
+    WindowFrame getFrame() {
+        return frame;
+    }
+
+    List<SortKey> getOrdering() {
+        return ordering;
+    }
+
+    private WindowFrame bindFrame(FrameSyntax syntax) {
+        if (syntax.unit() == WindowFrame.Unit.GROUPS && ordering.isEmpty()) {
+            throw new LockstepException(ErrorCode.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
+        }
+        WindowFrame bound = new WindowFrame(
+                syntax.unit(), bindBound(syntax.start(), syntax.unit()), bindBound(syntax.end(), syntax.unit()));
+        List<Expression> sortValues = Stream.of(bound.start(), bound.end())
+                .flatMap(end ->
+                        end instanceof WindowFrame.SortValue(Expression value) ? Stream.of(value) : Stream.empty())
+                .toList();
+        if (sortValues.isEmpty()) {
+            return bound;
+        }
+        Iterator<Expression> unified = Coercions.unify(
+                        Plans.concatenate(List.of(ordering.getFirst().expression()), sortValues), "RANGE")
+                .iterator();
+        ordering = List.of(ordering.getFirst().mapExpression(_ -> unified.next()));
+        return bound.mapExpressions(_ -> unified.next());
+    }
+
+    private WindowFrame.Bound bindBound(FrameBound bound, WindowFrame.Unit unit) {
+        if (bound.offset() == null) {
+            return bound.kind() == FrameBoundKind.CURRENT_ROW ? new WindowFrame.Offset(0) : new WindowFrame.Unbounded();
+        }
+        Expression offset = scope.bind(bound.offset());
+        boolean precedes = bound.kind() == FrameBoundKind.PRECEDING;
+        if (unit == WindowFrame.Unit.RANGE) {
+            return new WindowFrame.SortValue(shiftSortKey(offset, precedes));
+        }
+        Long distance = scope.context().evaluateBigint(offset, "frame offset");
+        if (distance == null || distance < 0) {
+            throw createInvalidOffset();
+        }
+        return new WindowFrame.Offset(precedes ? -distance : distance);
+    }
+
+    private Expression shiftSortKey(Expression writtenOffset, boolean precedes) {
+        if (ordering.size() != 1) {
+            throw new LockstepException(
+                    ErrorCode.WINDOWING_ERROR,
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+        }
+        SortKey key = ordering.getFirst();
+        DataType offsetType = getOffsetType(key.expression().type());
+        Expression offset = Coercions.coerce(writtenOffset, offsetType, CoercionContext.IMPLICIT);
+        Expression isValid = scope.context()
+                .finish(Calls.bind(ScalarFunction.GREATER_OR_EQUAL, offset, Constants.createUntyped("0")));
+        if (!Variables.collect(List.of(offset)).isEmpty()
+                || (isValid instanceof Literal && !isValid.equals(Expressions.TRUE))) {
+            throw createInvalidOffset();
+        }
+        // In numeric arithmetic a bound beyond the range of bigint does not overflow.
+        Expression shift = offsetType.isInteger()
+                ? Coercions.coerce(offset, DataType.numericWithScale(0), CoercionContext.EXPLICIT)
+                : offset;
+        return Calls.bind(
+                precedes == key.descending() ? ScalarFunction.ADD : ScalarFunction.SUBTRACT, key.expression(), shift);
+    }
+
+    private static DataType getOffsetType(DataType keyType) {
+        return switch (keyType.kind()) {
+            case SMALLINT, INTEGER, BIGINT -> DataType.BIGINT;
+            case NUMERIC, DOUBLE -> DataType.of(keyType.kind());
+            case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
+            default -> throw SqlErrors.createUnsupported("RANGE with an offset on a sort key of type " + keyType);
+        };
+    }
+
+    private static LockstepException createInvalidOffset() {
+        return new LockstepException(
+                ErrorCode.INVALID_PARAMETER_VALUE,
+                "a frame offset must be a constant that is neither NULL nor negative");
+    }
+}

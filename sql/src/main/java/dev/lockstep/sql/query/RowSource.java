@@ -1,0 +1,197 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.sql.decorrelation.DependentJoin;
+import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
+import dev.lockstep.sql.query.VariableDefinition.Alias;
+import dev.lockstep.sql.query.VariableDefinition.Existence;
+import dev.lockstep.sql.query.VariableDefinition.InputColumn;
+import dev.lockstep.sql.query.VariableDefinition.SubqueryValue;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The plan of one SELECT under construction, with the column that holds each available variable and group key. Lowering
+ * an expression may append the columns of the subqueries that it needs; existing columns never move.
+ */
+final class RowSource {
+    private final BindingContext context;
+    private final QueryLevel level;
+    private final Map<Expression, Integer> positions;
+    private final boolean isGrouped;
+    private LogicalPlan plan;
+    /** The plan before the subqueries joined it. */
+    private LogicalPlan domainSource;
+
+    private RowSource(
+            BindingContext context,
+            QueryLevel level,
+            LogicalPlan plan,
+            Map<Expression, Integer> positions,
+            boolean isGrouped) {
+        this.context = context;
+        this.level = level;
+        this.plan = plan;
+        this.domainSource = plan;
+        this.positions = positions;
+        this.isGrouped = isGrouped;
+    }
+
+    /** Returns a source whose columns hold {@code variables}. */
+    static RowSource of(Scope scope, LogicalPlan plan, List<Expression> variables) {
+        return new RowSource(scope.context(), scope.level(), plan, indexValues(variables), false);
+    }
+
+    /** Returns a source over an aggregation of this one, in which only {@code values} are available. */
+    RowSource replaceWithGroups(LogicalPlan groupedPlan, List<Expression> values) {
+        Map<Expression, Integer> groupedPositions = indexValues(values);
+        groupedPositions
+                .keySet()
+                .removeIf(value -> Variables.collect(List.of(value)).isEmpty());
+        return new RowSource(context, level, groupedPlan, groupedPositions, true);
+    }
+
+    private static Map<Expression, Integer> indexValues(List<Expression> values) {
+        Map<Expression, Integer> indexes = new HashMap<>();
+        IntStream.range(0, values.size()).forEach(index -> indexes.putIfAbsent(values.get(index), index));
+        return indexes;
+    }
+
+    LogicalPlan getPlan() {
+        return plan;
+    }
+
+    boolean hasVariable(ColumnReference variable) {
+        return positions.containsKey(variable);
+    }
+
+    /** Replaces the plan by one with the same leading columns, followed by columns that hold {@code variables}. */
+    void extend(LogicalPlan extendedPlan, Collection<ColumnReference> variables) {
+        int position = plan.getColumnCount();
+        for (ColumnReference variable : variables) {
+            positions.put(variable, position++);
+        }
+        plan = extendedPlan;
+    }
+
+    /** Returns a source over {@code joinedPlan}, which has this source's columns followed by those of {@code right}. */
+    RowSource combine(RowSource right, LogicalPlan joinedPlan) {
+        int leftColumnCount = plan.getColumnCount();
+        Map<Expression, Integer> combined = new HashMap<>(positions);
+        right.positions.forEach((variable, position) -> combined.put(variable, position + leftColumnCount));
+        return new RowSource(context, level, joinedPlan, combined, false);
+    }
+
+    /** Prepares a join with a plan that may refer to this source's variables. */
+    DependentJoin prepareJoin(LogicalPlan subplan) {
+        Variables.collect(subplan).forEach(this::provideVariable);
+        return new DependentJoin(plan, domainSource, positions, subplan);
+    }
+
+    /** Replaces the variables that this source provides by positions. Those of other queries remain. */
+    Expression lower(Expression expression) {
+        if (expression instanceof ColumnReference variable) {
+            provideVariable(variable);
+        }
+        Integer position = isGrouped || expression instanceof ColumnReference ? positions.get(expression) : null;
+        if (position != null) {
+            return new ColumnReference(position, expression.type());
+        }
+        return expression.children().isEmpty() ? expression : expression.withChildren(lowerAll(expression.children()));
+    }
+
+    List<Expression> lowerAll(List<Expression> expressions) {
+        return expressions.stream().map(this::lower).toList();
+    }
+
+    /** Keeps the rows that satisfy {@code predicate}. An EXISTS or NOT EXISTS conjunct becomes a semi or anti join. */
+    void filter(Expression predicate) {
+        Map<Boolean, List<Expression>> bySubqueryUse =
+                Expressions.splitConjuncts(predicate).stream().collect(Collectors.partitioningBy(this::hasSubquery));
+        filterRows(bySubqueryUse.getOrDefault(false, List.of()));
+        domainSource = plan;
+        List<Expression> remaining = new ArrayList<>();
+        for (Expression conjunct : bySubqueryUse.getOrDefault(true, List.of())) {
+            for (Expression simplified : Expressions.splitConjuncts(TwoValuedLogic.simplify(conjunct))) {
+                if (!tryJoinExistence(simplified)) {
+                    remaining.add(simplified);
+                }
+            }
+        }
+        filterRows(remaining);
+    }
+
+    /** Returns whether lowering {@code expression} would join a subquery. */
+    boolean hasSubquery(Expression expression) {
+        return Variables.collect(List.of(expression)).stream().anyMatch(this::isPendingSubquery);
+    }
+
+    boolean isPendingSubquery(ColumnReference variable) {
+        VariableDefinition definition = context.getDefinition(variable);
+        return definition.level() == level
+                && !hasVariable(variable)
+                && (definition instanceof SubqueryValue || definition instanceof Existence);
+    }
+
+    private void filterRows(List<Expression> conjuncts) {
+        List<Expression> lowered = lowerAll(conjuncts);
+        plan = Plans.filter(plan, lowered);
+    }
+
+    private boolean tryJoinExistence(Expression conjunct) {
+        boolean negated = conjunct instanceof Call call && call.function() == ScalarFunction.NOT;
+        Expression operand = negated ? conjunct.children().getFirst() : conjunct;
+        if (operand instanceof ColumnReference variable
+                && isPendingSubquery(variable)
+                && context.getDefinition(variable) instanceof Existence existence) {
+            plan = prepareJoin(existence.plan()).join(negated ? JoinKind.ANTI : JoinKind.SEMI);
+            return true;
+        }
+        return false;
+    }
+
+    private void provideVariable(ColumnReference variable) {
+        VariableDefinition definition = context.getDefinition(variable);
+        if (definition.level() != level || hasVariable(variable)) {
+            return;
+        }
+        switch (definition) {
+            case Alias alias -> {
+                Expression value = lower(alias.value());
+                extend(Plans.appendColumns(plan, List.of(value)), List.of(variable));
+            }
+            case SubqueryValue subquery -> extend(prepareJoin(subquery.plan()).join(JoinKind.INNER), List.of(variable));
+            case Existence existence -> extend(prepareJoin(existence.plan()).markExistence(), List.of(variable));
+            case InputColumn column -> {
+                if (isGrouped) {
+                    throw LockstepException.format(
+                            ErrorCode.GROUPING_ERROR,
+                            "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+                            column.name());
+                }
+            }
+            case VariableDefinition.GroupResult _ ->
+                throw new LockstepException(
+                        ErrorCode.GROUPING_ERROR,
+                        "aggregate functions are not allowed in GROUP BY or inside another aggregate");
+            case VariableDefinition.WindowResult _ ->
+                throw new LockstepException(
+                        ErrorCode.WINDOWING_ERROR,
+                        "window functions are not allowed in GROUP BY, an aggregate or another window function");
+        }
+    }
+}

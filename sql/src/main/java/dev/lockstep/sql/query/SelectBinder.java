@@ -1,0 +1,164 @@
+package dev.lockstep.sql.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.TopK;
+import dev.lockstep.plan.logical.LogicalPlan.Window;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.query.FromBinder.FromItem;
+import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Binds one SELECT in two passes. The first resolves every clause to expressions over variables, and so finds the
+ * aggregates and window functions. The second builds the plan in SQL's order of evaluation and lowers the expressions.
+ */
+final class SelectBinder {
+    private final SelectSyntax select;
+    private final Scope scope;
+    private final QueryLevel level;
+    private RowSource rows;
+
+    SelectBinder(SelectSyntax select, Scope enclosingScope) {
+        Scope levelScope = enclosingScope.enterLevel();
+        FromItem from = new FromBinder(levelScope).bindFrom(select.from());
+        this.select = select;
+        this.scope = levelScope.withNamespace(from.namespace());
+        this.level = scope.level();
+        this.rows = from.rows();
+    }
+
+    BoundQuery bind(List<SortItem> sortItems) {
+        level.setClause(Clause.WHERE);
+        if (select.where() != null) {
+            rows.filter(scope.bindCondition(select.where()));
+        }
+        level.setClause(Clause.HAVING);
+        List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindCondition(select.having()));
+        level.setClause(Clause.SELECT_LIST);
+        select.windows()
+                .forEach((name, window) ->
+                        level.getNamedWindows().put(name, WindowBinder.mergeBaseWindow(window, level)));
+        SelectList selectList = SelectList.bind(scope, select);
+        List<SortKey> ordering = selectList.bindOrdering(sortItems);
+        List<Expression> distinctKeys =
+                select.distinctKeys().stream().map(selectList::bindSortKey).toList();
+        List<Expression> columns = listColumns(selectList, ordering, distinctKeys);
+
+        if (select.grouping() != null
+                || !having.isEmpty()
+                || !level.getAggregates().isEmpty()
+                || !level.getGroupingCalls().isEmpty()) {
+            level.setClause(Clause.GROUP_BY);
+            rows = new GroupingPlanner(scope, select.grouping(), selectList)
+                    .groupRows(
+                            rows,
+                            Stream.of(columns, having, listWindowOperands())
+                                    .flatMap(List::stream)
+                                    .toList());
+            having.forEach(rows::filter);
+        }
+        addWindows();
+        return projectColumns(selectList, columns, ordering, distinctKeys);
+    }
+
+    /** Returns the output values, followed by the other values that sorting and DISTINCT ON need. */
+    private List<Expression> listColumns(SelectList selectList, List<SortKey> ordering, List<Expression> distinctKeys) {
+        List<Expression> columns = new ArrayList<>(selectList.getValues());
+        columns.replaceAll(Coercions::resolveUnknown);
+        for (Expression key :
+                Plans.concatenate(ordering.stream().map(SortKey::expression).toList(), distinctKeys)) {
+            if (!columns.contains(key)) {
+                if (select.distinct() && distinctKeys.isEmpty()) {
+                    throw new LockstepException(
+                            ErrorCode.INVALID_COLUMN_REFERENCE,
+                            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+                }
+                columns.add(key);
+            }
+        }
+        return columns;
+    }
+
+    private List<Expression> listWindowOperands() {
+        return level.getWindows().keySet().stream()
+                .flatMap(order -> LogicalPlans.getExpressions(createWindow(order)).stream())
+                .toList();
+    }
+
+    /** Returns the window operator for {@code order} over a placeholder input, with its expressions not yet lowered. */
+    private Window createWindow(QueryLevel.WindowOrder order) {
+        return new Window(
+                Plans.SINGLE_ROW,
+                order.partitionKeys(),
+                order.ordering(),
+                List.copyOf(requireNonNull(level.getWindows().get(order)).keySet()));
+    }
+
+    private void addWindows() {
+        // Lowering every operand first makes a nested window function an error.
+        rows.lowerAll(listWindowOperands());
+        level.getWindows().forEach((order, calls) -> {
+            Window lowered = (Window) LogicalPlans.mapExpressions(createWindow(order), rows::lower);
+            rows.extend(
+                    new Window(
+                            rows.getPlan(),
+                            Plans.normalizeKeys(lowered.partitionKeys()),
+                            lowered.ordering(),
+                            lowered.calls()),
+                    calls.values());
+        });
+    }
+
+    private BoundQuery projectColumns(
+            SelectList selectList, List<Expression> columns, List<SortKey> ordering, List<Expression> distinctKeys) {
+        List<Expression> lowered = rows.lowerAll(columns);
+        LogicalPlan plan = Plans.project(rows.getPlan(), lowered);
+        List<Expression> references = Plans.getColumns(plan);
+        UnaryOperator<Expression> findReference = value -> references.get(columns.indexOf(value));
+        List<SortKey> outputOrdering =
+                ordering.stream().map(key -> key.mapExpression(findReference)).toList();
+        if (!distinctKeys.isEmpty()) {
+            checkDistinctKeysLead(distinctKeys, ordering);
+            List<Expression> partitionKeys =
+                    distinctKeys.stream().map(findReference).toList();
+            List<SortKey> partitionOrdering = outputOrdering.stream()
+                    .filter(key -> !partitionKeys.contains(key.expression()))
+                    .toList();
+            plan = new TopK(plan, Plans.normalizeKeys(partitionKeys), partitionOrdering, 0, 1);
+        } else if (select.distinct()) {
+            plan = Plans.distinct(plan);
+        }
+        List<Expression> values = selectList.getValues();
+        List<Expression> outputs = IntStream.range(0, values.size())
+                .mapToObj(index ->
+                        values.get(index).type().equals(DataType.UNKNOWN) ? values.get(index) : references.get(index))
+                .toList();
+        return new BoundQuery(plan, selectList.getNames(), outputs, outputOrdering);
+    }
+
+    private static void checkDistinctKeysLead(List<Expression> distinctKeys, List<SortKey> ordering) {
+        List<Expression> leadingKeys = ordering.stream()
+                .map(SortKey::expression)
+                .takeWhile(distinctKeys::contains)
+                .toList();
+        if (leadingKeys.size() < ordering.size() && !leadingKeys.containsAll(distinctKeys)) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+    }
+}

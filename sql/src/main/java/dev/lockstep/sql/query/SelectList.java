@@ -1,0 +1,158 @@
+package dev.lockstep.sql.query;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.query.Namespace.NamedValue;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.CaseSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ExistsTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
+import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
+import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import dev.lockstep.sql.syntax.QuerySyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectItem;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
+import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The output columns of one SELECT, and PostgreSQL's rules by which ORDER BY and GROUP BY refer to them. */
+final class SelectList {
+    private static final String DEFAULT_NAME = "?column?";
+
+    private final Scope scope;
+    private final List<NamedValue> columns;
+
+    SelectList(Scope scope, List<NamedValue> columns) {
+        SqlLimits.checkColumnCount(columns.size());
+        this.scope = scope;
+        this.columns = columns;
+    }
+
+    static SelectList bind(Scope scope, SelectSyntax select) {
+        List<NamedValue> columns = new ArrayList<>();
+        for (SelectItem item : select.items()) {
+            if (item.expression() instanceof AllColumns all) {
+                if (all.qualifier() == null && select.from().isEmpty()) {
+                    throw new LockstepException(
+                            ErrorCode.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+                }
+                columns.addAll(
+                        all.qualifier() == null ? scope.namespace().columns() : scope.getTableColumns(all.qualifier()));
+                SqlLimits.checkColumnCount(columns.size());
+            } else {
+                Expression value = scope.bind(item.expression());
+                columns.add(new NamedValue(getName(item), value));
+            }
+        }
+        return new SelectList(scope, columns);
+    }
+
+    List<String> getNames() {
+        return columns.stream().map(NamedValue::name).toList();
+    }
+
+    /** Returns the values, of which constants may still be untyped. */
+    List<Expression> getValues() {
+        return columns.stream().map(NamedValue::value).toList();
+    }
+
+    /** Binds a key of ORDER BY or DISTINCT ON: an output position, an output name, or else an expression. */
+    Expression bindSortKey(ExpressionSyntax syntax) {
+        Expression output = findOutput(syntax);
+        return Coercions.resolveUnknown(output != null ? output : scope.bind(syntax));
+    }
+
+    List<SortKey> bindOrdering(List<SortItem> items) {
+        return items.stream()
+                .map(item -> new SortKey(bindSortKey(item.expression()), item.descending(), item.nullsFirst()))
+                .toList();
+    }
+
+    /** Binds a key of GROUP BY, where the name of an input column hides the same output name. */
+    Expression bindGroupKey(ExpressionSyntax syntax) {
+        boolean isInputColumn = syntax instanceof ColumnName column
+                && column.qualifier() == null
+                && Namespace.findUnique(scope.namespace().columns(), column.name()) != null;
+        return isInputColumn ? scope.bind(syntax) : bindSortKey(syntax);
+    }
+
+    private @Nullable Expression findOutput(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case NumberConstant number -> {
+                Integer position = Ints.tryParse(number.text());
+                if (position == null || position < 1 || position > columns.size()) {
+                    throw LockstepException.format(
+                            ErrorCode.INVALID_COLUMN_REFERENCE, "position %s is not in select list", number.text());
+                }
+                yield columns.get(position - 1).value();
+            }
+            case ColumnName column
+            when column.qualifier() == null -> {
+                NamedValue found = Namespace.findUnique(
+                        columns.stream()
+                                .filter(output -> output.name().equals(column.name()))
+                                .distinct()
+                                .toList(),
+                        column.name());
+                yield found == null ? null : found.value();
+            }
+            case StringConstant _, NullConstant _, BooleanConstant _ ->
+                throw new LockstepException(
+                        ErrorCode.SYNTAX_ERROR, "non-integer constant in ORDER BY, GROUP BY or DISTINCT ON");
+            default -> null;
+        };
+    }
+
+    private static String getName(SelectItem item) {
+        String name = item.alias() != null ? item.alias() : findName(item.expression());
+        if (name != null) {
+            return name;
+        }
+        return switch (item.expression()) {
+            case TypeCast cast -> cast.type().name();
+            case CaseSyntax _ -> "case";
+            default -> DEFAULT_NAME;
+        };
+    }
+
+    /** Returns the name that an expression passes on through casts and the ELSE of a CASE. */
+    private static @Nullable String findName(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case ColumnName column -> column.name();
+            case FunctionCall call -> call.name();
+            case TypeCast cast -> findName(cast.operand());
+            case CaseSyntax caseSyntax -> findName(caseSyntax.otherwise());
+            case ExistsTest _ -> "exists";
+            case ScalarSubquery subquery -> getFirstColumnName(subquery.query());
+            default -> null;
+        };
+    }
+
+    private static String getFirstColumnName(QuerySyntax query) {
+        return switch (query) {
+            case SelectSyntax select ->
+                select.items().isEmpty() ? DEFAULT_NAME : getName(select.items().getFirst());
+            case ValuesSyntax _ -> "column1";
+            case SetOperation operation -> getFirstColumnName(operation.left());
+            case WithQuery with -> getFirstColumnName(with.body());
+            case OrderedQuery ordered -> getFirstColumnName(ordered.body());
+        };
+    }
+}

@@ -1,0 +1,51 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.sql.decorrelation.Variables;
+import java.util.List;
+import java.util.Set;
+
+/** What a variable stands for. The expressions and plans in a definition refer to other variables. */
+sealed interface VariableDefinition {
+    /** Returns the SELECT whose plan provides the variable. */
+    QueryLevel level();
+
+    /**
+     * A column of a FROM item.
+     *
+     * @param determinants the variables of the table's primary key, whose values determine this column; empty if none
+     */
+    record InputColumn(QueryLevel level, String name, List<Expression> determinants) implements VariableDefinition {}
+
+    /** An aggregate or GROUPING call, which the level's aggregation provides. */
+    record GroupResult(QueryLevel level) implements VariableDefinition {}
+
+    /** A window function call, which the level's window stage provides. */
+    record WindowResult(QueryLevel level) implements VariableDefinition {}
+
+    /** A name for an expression, through which a subquery can refer to it. */
+    record Alias(QueryLevel level, Expression value) implements VariableDefinition {}
+
+    /** The only value of {@code plan}, which has exactly one row and one column. */
+    record SubqueryValue(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
+
+    /** Whether {@code plan} has a row. */
+    record Existence(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
+
+    /** Returns the variables that must be available before this one can be computed on demand. */
+    default Set<ColumnReference> getDependencies() {
+        return switch (this) {
+            case Alias alias -> Variables.collect(List.of(alias.value()));
+            case SubqueryValue subquery -> Variables.collect(subquery.plan());
+            case Existence existence -> Variables.collect(existence.plan());
+            case InputColumn _, GroupResult _, WindowResult _ -> Set.of();
+        };
+    }
+
+    /** Returns whether the variable is computed when an expression first needs it. */
+    default boolean isComputedOnDemand() {
+        return this instanceof Alias || this instanceof SubqueryValue || this instanceof Existence;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.lockstep.sql.statement;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.SortKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement whose names are resolved against one catalog version and whose expressions are typed. Parameters are
+ * already replaced by their values and constants are folded; {@code Expression.Now} may remain.
+ */
+public sealed interface Statement {
+    /** Returns the columns of the result rows if the catalog determines them; otherwise an empty list. */
+    default List<Column> getResultColumns() {
+        return List.of();
+    }
+
+    /**
+     * An ad hoc query. The first {@code columns.size()} columns of {@code plan} are the result. Later columns exist only
+     * for {@code ordering}, whose expressions are references to the plan's columns. The plan applies OFFSET and LIMIT.
+     */
+    record Select(
+            LogicalPlan plan,
+            List<Column> columns,
+            List<SortKey> ordering,
+            @Nullable Long asOfTimestamp) implements Statement {
+        @Override
+        public List<Column> getResultColumns() {
+            return columns;
+        }
+    }
+
+    /** A new value for a column that is not part of the primary key; {@code value} has the column's type. */
+    record Assignment(int columnIndex, Expression value) {}
+
+    /**
+     * What an INSERT does to an existing row. The expressions refer to the existing row's columns followed by the proposed
+     * row's. DO NOTHING has no assignments.
+     */
+    record ConflictAction(List<Assignment> assignments, Expression predicate) {}
+
+    /**
+     * Inserts rows that have a value of the right type for every column; NOT NULL is not checked yet. Without
+     * {@code onConflict}, a row replaces the existing row with its key.
+     */
+    record Insert(
+            CatalogTable table,
+            List<List<Expression>> rows,
+            @Nullable ConflictAction onConflict) implements Statement {}
+
+    /**
+     * Updates the rows for which {@code predicate} is true. All expressions refer to the old row.
+     *
+     * @param key the primary key's values, in key order, if {@code predicate} selects exactly that key and nothing else
+     */
+    record Update(
+            CatalogTable table,
+            List<Assignment> assignments,
+            Expression predicate,
+            @Nullable List<Literal> key) implements Statement {}
+
+    /** Deletes the rows for which {@code predicate} is true; {@code key} is as in {@link Update}. */
+    record Delete(
+            CatalogTable table,
+            Expression predicate,
+            @Nullable List<Literal> key) implements Statement {}
+
+    record Truncate(List<CatalogTable> tables) implements Statement {}
+
+    /** COPY FROM STDIN. The input has the columns {@code columnIndexes}; the others take the table's defaults. */
+    record CopyFrom(CatalogTable table, List<Integer> columnIndexes, CopyOptions options) implements Statement {}
+
+    /** COPY TO STDOUT of a {@link Select} or a {@link Subscribe}. */
+    record CopyTo(Statement source, CopyOptions options) implements Statement {}
+
+    /** One view of a feed; {@code filter} refers to the view's columns. */
+    record SubscribedView(CatalogView view, @Nullable Expression filter) {}
+
+    /** A feed; {@code minIntervalMillis} is 0 unless timestamps are merged. */
+    record Subscribe(List<SubscribedView> views, @Nullable Long afterTimestamp, long minIntervalMillis)
+            implements Statement {}
+
+    /** A cursor over a {@link Select} or a {@link Subscribe}. */
+    record DeclareCursor(String name, boolean withHold, Statement source) implements Statement {}
+
+    record Fetch(String cursorName, long rowCount) implements Statement {
+        public static final long ALL_ROWS = Long.MAX_VALUE;
+    }
+
+    /** Closes a cursor, or all of them if {@code name} is null. */
+    record CloseCursor(@Nullable String name) implements Statement {}
+
+    /** Explains the dataflow that {@code plan} would have as a materialized view. */
+    record ExplainQuery(LogicalPlan plan, List<Column> columns) implements Statement {}
+
+    /** Explains a materialized view's operators, or the whole dataflow if {@code view} is null. */
+    record ExplainView(@Nullable CatalogView view) implements Statement {}
+
+    /**
+     * Any DDL statement.
+     *
+     * @param catalog the next version, still with the previous physical plan; null if there is nothing to change
+     * @param notices messages for the client, such as the objects that IF EXISTS skipped
+     */
+    record ChangeCatalog(String commandTag, @Nullable Catalog catalog, List<String> notices) implements Statement {}
+
+    record Begin(boolean readOnly) implements Statement {}
+
+    record Commit() implements Statement {}
+
+    record Rollback() implements Statement {}
+
+    /** SET, or RESET if {@code value} is null. {@code name} is in lower case, and is {@code all} for RESET ALL. */
+    record SetVariable(String name, @Nullable String value, boolean isLocal) implements Statement {}
+
+    /** SHOW; {@code name} is in lower case. */
+    record ShowVariable(String name) implements Statement {}
+
+    /** Drops a prepared statement, or all of them if {@code name} is null. */
+    record Deallocate(@Nullable String name) implements Statement {}
+
+    record DiscardAll() implements Statement {}
+}
