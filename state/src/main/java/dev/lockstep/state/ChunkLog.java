@@ -3,8 +3,11 @@ package dev.lockstep.state;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -30,6 +33,10 @@ public final class ChunkLog {
     private final LongArrayList addresses = new LongArrayList();
 
     private final Queue<Replacement> replacements = new ArrayDeque<>();
+
+    /** The sequence limit at the start of each readable step that appended a chunk. */
+    private final NavigableMap<Long, Long> sequenceLimitByTimestamp = new TreeMap<>();
+
     private NavigableSet<Long> replacedSinceMark = new TreeSet<>();
     private long firstSequence;
     private int emptyPrefixLength;
@@ -61,12 +68,25 @@ public final class ChunkLog {
         return rowCount;
     }
 
+    /** Returns the row count of the chunk's newest version. */
+    public int getRowCount(long sequence) {
+        long address = getAddress(sequence);
+        return address == 0 ? 0 : readRowCount(address);
+    }
+
+    /** Returns a sequence number from which on all chunks were empty at a readable timestamp. */
+    public long getSequenceLimitAt(long timestamp) {
+        Map.Entry<Long, Long> entry = sequenceLimitByTimestamp.higherEntry(timestamp);
+        return entry == null ? getSequenceLimit() : entry.getValue();
+    }
+
     public long getSizeBytes() {
         return heap.getSizeBytes();
     }
 
     /** Appends a chunk and returns its sequence number. */
     public long append(Chunk chunk) {
+        sequenceLimitByTimestamp.putIfAbsent(store.getTimestamp(), getSequenceLimit());
         addresses.add(storeVersion(chunk, 0));
         return getSequenceLimit() - 1;
     }
@@ -83,7 +103,7 @@ public final class ChunkLog {
     /** Replaces a chunk that is not empty; {@link Chunk#EMPTY} removes it. */
     public void replace(long sequence, Chunk chunk) {
         long oldAddress = getAddress(sequence);
-        rowCount -= getRowCount(oldAddress);
+        rowCount -= readRowCount(oldAddress);
         long newAddress = storeVersion(chunk, oldAddress);
         addresses.set((int) (sequence - firstSequence), newAddress);
         replacements.add(new Replacement(store.getTimestamp(), sequence, newAddress));
@@ -103,7 +123,7 @@ public final class ChunkLog {
         }
         heap.startRead(address, HEADER_BYTES + getByteCount(address));
         byte[] bytes = Memory.getBytes(address + HEADER_BYTES, getByteCount(address));
-        return new Chunk(getRowCount(address), Memory.getWord(address, SORT_KEY_WORD), bytes);
+        return new Chunk(readRowCount(address), Memory.getWord(address, SORT_KEY_WORD), bytes);
     }
 
     /** Returns the sort key of the chunk's newest version. */
@@ -121,12 +141,13 @@ public final class ChunkLog {
 
     /** Frees the versions that no read at {@code horizon} or later needs. */
     void compact(long horizon) {
+        sequenceLimitByTimestamp.headMap(horizon, true).clear();
         while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
             Replacement replacement = replacements.remove();
             long address = replacement.newAddress();
             freeVersion(Memory.getWord(address, PREVIOUS_WORD));
             Memory.putWord(address, PREVIOUS_WORD, 0);
-            if (getRowCount(address) == 0) {
+            if (readRowCount(address) == 0) {
                 freeVersion(address);
                 addresses.set((int) (replacement.sequence() - firstSequence), 0);
             }
@@ -166,7 +187,7 @@ public final class ChunkLog {
         heap.free(address, HEADER_BYTES + getByteCount(address));
     }
 
-    private static int getRowCount(long address) {
+    private static int readRowCount(long address) {
         return (int) (Memory.getWord(address, COUNTS_WORD) >>> Integer.SIZE);
     }
 

@@ -69,6 +69,11 @@ public final class RowTable {
                 + (undoLog == null ? 0 : undoLog.getSizeBytes());
     }
 
+    /** Returns whether a row with this id exists. */
+    public boolean contains(int row) {
+        return storage.getLiveRows().get(row);
+    }
+
     public int find(long[] key) {
         return index.find(index.hashKey(key), key);
     }

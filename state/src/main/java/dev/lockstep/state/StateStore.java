@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class StateStore implements AutoCloseable {
     private final Map<String, RowTable> tables = new LinkedHashMap<>();
     private final Map<String, ChunkLog> logs = new LinkedHashMap<>();
     private final List<RowTable> versionedTables = new ArrayList<>();
-    private final List<DroppedLog> droppedLogs = new ArrayList<>();
+    private final List<DeferredFree> deferredFrees = new ArrayList<>();
     private final List<Pin> pins = new ArrayList<>();
     private long timestamp;
     private long horizon;
@@ -53,7 +54,8 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
-    private record DroppedLog(long timestamp, ChunkLog log) {}
+    /** Frees a dropped table or log once the horizon has passed {@code timestamp}. */
+    private record DeferredFree(long timestamp, Runnable action) {}
 
     /** Creates an empty store. Its memory is freed by {@link #close}, or else when it becomes unreachable. */
     public StateStore(ValuePool pool, MemoryBudget budget) {
@@ -88,8 +90,8 @@ public final class StateStore implements AutoCloseable {
         timestamp = newTimestamp;
         versionedTables.forEach(this::beginUndoStep);
         logs.values().forEach(log -> log.compact(horizon));
-        while (!droppedLogs.isEmpty() && droppedLogs.getFirst().timestamp() <= horizon) {
-            droppedLogs.removeFirst().log().free();
+        while (!deferredFrees.isEmpty() && deferredFrees.getFirst().timestamp() < horizon) {
+            deferredFrees.removeFirst().action().run();
         }
     }
 
@@ -134,11 +136,12 @@ public final class StateStore implements AutoCloseable {
         return Collections.unmodifiableCollection(tables.values());
     }
 
-    /** Frees a table if it exists. It and its snapshots must not be used afterward. */
+    /** Removes a table if it exists. A versioned table stays readable at the timestamps so far, while they are. */
     public void dropTable(String name) {
         RowTable table = tables.remove(name);
-        if (table != null) {
-            versionedTables.remove(table);
+        if (versionedTables.remove(table)) {
+            deferredFrees.add(new DeferredFree(timestamp, Objects.requireNonNull(table)::free));
+        } else if (table != null) {
             table.free();
         }
     }
@@ -152,7 +155,7 @@ public final class StateStore implements AutoCloseable {
     public void dropLog(String name) {
         ChunkLog log = logs.remove(name);
         if (log != null) {
-            droppedLogs.add(new DroppedLog(timestamp + 1, log));
+            deferredFrees.add(new DeferredFree(timestamp, log::free));
         }
     }
 
@@ -201,7 +204,7 @@ public final class StateStore implements AutoCloseable {
         versionedTables.clear();
         logs.values().forEach(ChunkLog::free);
         logs.clear();
-        droppedLogs.clear();
+        deferredFrees.clear();
         cleanable.clean();
     }
 

@@ -1,0 +1,174 @@
+package dev.lockstep.change;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assembles changes of one table from columns that arrive in any order, as in JSON, checks them, and adds them to a
+ * builder. Columns are put one by one; an {@code append} method then ends the change. Errors name the column and the
+ * value. The draft is reused, and allocates only when the set of columns differs from the last update's.
+ */
+public final class ChangeDraft {
+    private static final int MAX_CACHED_SHAPE_COUNT = 1024;
+
+    /** What a value is to its column. */
+    public enum Role {
+        /** A primary key column of an update or a delete. */
+        KEY,
+        /** A column of an insert, or one that an update sets. */
+        VALUE,
+        /** An amount that an update adds. */
+        ADDEND
+    }
+
+    private final TableDefinition table;
+    private final ChangeSegmentBuilder builder;
+    private final ValueChecker[] checkers;
+    private final @Nullable Role[] roles;
+    private final long[] columnWords;
+    private final long[] changeWords;
+    private final Map<List<Role>, Template> updateTemplates = new HashMap<>();
+    private @Nullable Template lastUpdate;
+    private @Nullable Template insert;
+    private @Nullable Template delete;
+
+    private record Template(
+            ChangeShape shape, int[] wordColumns, @Nullable Role[] roles) {}
+
+    public ChangeDraft(TableDefinition table, ChangeSegmentBuilder builder) {
+        this.table = table;
+        this.builder = builder;
+        int columnCount = table.columns().size();
+        checkers = new ValueChecker[columnCount];
+        Arrays.setAll(checkers, column -> new ValueChecker(table, column));
+        roles = new Role[columnCount];
+        columnWords = new long[columnCount];
+        changeWords = new long[columnCount];
+    }
+
+    public TableDefinition getTable() {
+        return table;
+    }
+
+    /** Puts a word of the column's type and the builder's pool. */
+    public ChangeDraft putWord(Role role, int column, long word) {
+        if (roles[column] != null) {
+            throw createError(
+                    ErrorCode.DUPLICATE_COLUMN, column, "is given more than once, or is a key that is updated");
+        }
+        checkers[column].checkWord(word, role == Role.ADDEND, builder.getPool());
+        roles[column] = role;
+        columnWords[column] = word;
+        return this;
+    }
+
+    /** Puts a Java value of the class that {@link Values} gives the column's type. */
+    public ChangeDraft putValue(Role role, int column, @Nullable Object value) {
+        Column definition = table.columns().get(column);
+        long word;
+        try {
+            word = Values.toWord(value, definition.type(), builder.getPool());
+        } catch (ClassCastException | ArithmeticException cause) {
+            throw createError(
+                    ErrorCode.DATATYPE_MISMATCH, column, "has type " + definition.type() + " and cannot hold " + value);
+        }
+        return putWord(role, column, word);
+    }
+
+    /** Adds an insert. Omitted columns are NULL. */
+    public void appendInsert() {
+        if (insert == null) {
+            insert = createTemplate(ChangeShape.forInsert(table));
+        }
+        for (int column = 0; column < roles.length; column++) {
+            if (roles[column] == null) {
+                putWord(Role.VALUE, column, Words.NULL);
+            } else if (roles[column] != Role.VALUE) {
+                throw createError(ErrorCode.INVALID_REQUEST, column, "must be a value of the row in an insert");
+            }
+        }
+        append(insert);
+    }
+
+    public void appendUpdate() {
+        if (lastUpdate == null || !Arrays.equals(roles, lastUpdate.roles())) {
+            checkKey();
+            if (updateTemplates.size() == MAX_CACHED_SHAPE_COUNT) {
+                updateTemplates.clear();
+            }
+            lastUpdate = updateTemplates.computeIfAbsent(
+                    new ArrayList<>(Arrays.asList(roles)),
+                    _ -> createTemplate(
+                            ChangeShape.forUpdate(table, listColumns(Role.VALUE), listColumns(Role.ADDEND))));
+        }
+        append(lastUpdate);
+    }
+
+    public void appendDelete() {
+        if (delete == null || !Arrays.equals(roles, delete.roles())) {
+            ChangeShape shape = ChangeShape.forDelete(table);
+            checkKey();
+            for (int column = 0; column < roles.length; column++) {
+                if (roles[column] != null && roles[column] != Role.KEY) {
+                    throw createError(ErrorCode.INVALID_REQUEST, column, "cannot be given a value in a delete");
+                }
+            }
+            delete = createTemplate(shape);
+        }
+        append(delete);
+    }
+
+    /** Forgets the columns that were put. It must follow an error before the draft is used again. */
+    public void clear() {
+        Arrays.fill(roles, null);
+    }
+
+    private void append(Template template) {
+        int[] wordColumns = template.wordColumns();
+        for (int index = 0; index < wordColumns.length; index++) {
+            changeWords[index] = columnWords[wordColumns[index]];
+        }
+        builder.addChange(template.shape(), changeWords);
+        clear();
+    }
+
+    private Template createTemplate(ChangeShape shape) {
+        int[] wordColumns =
+                shape.getWordColumns(table).stream().mapToInt(Integer::intValue).toArray();
+        return new Template(shape, wordColumns, roles.clone());
+    }
+
+    private void checkKey() {
+        for (int column = 0; column < roles.length && table.hasPrimaryKey(); column++) {
+            boolean isKey = table.primaryKey().contains(column);
+            if (isKey != (roles[column] == Role.KEY)) {
+                throw createError(
+                        ErrorCode.INVALID_REQUEST,
+                        column,
+                        isKey ? "is in the primary key and missing from the key" : "is not in the primary key");
+            }
+        }
+    }
+
+    private List<Integer> listColumns(Role role) {
+        return IntStream.range(0, roles.length)
+                .filter(column -> roles[column] == role)
+                .boxed()
+                .toList();
+    }
+
+    private LockstepException createError(ErrorCode code, int column, String problem) {
+        return LockstepException.format(code, "%s %s", checkers[column].describeColumn(), problem);
+    }
+}

@@ -1,0 +1,220 @@
+package dev.lockstep.change;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An ordered list of changes in memory, as one group of columns per shape and the group index of each change. The rows
+ * of a group are in change order. The list is meant to be cleared and reused; groups may be empty. Its encoding is
+ *
+ * <pre>
+ * | change count | group count | for each group: shape, row count, columns | group indexes, as a column |
+ * </pre>
+ */
+public final class ChangeList {
+    /** Constant columns take no space when encoded, so decoding has limits of its own. */
+    public static final int MAX_CHANGE_COUNT = 1 << 16;
+
+    static final int MAX_WORD_COUNT = 1 << 22;
+
+    private static final int MAX_RETAINED_GROUP_COUNT = 64;
+
+    private final List<Group> groups = new ArrayList<>();
+    private final Map<ChangeShape, Group> groupByShape = new HashMap<>();
+    private long[] groupIndexes = new long[16];
+    private int changeCount;
+
+    /** The changes of one shape. The weights of {@code words} are unused. */
+    public record Group(int index, ChangeShape shape, Batch words) {}
+
+    public int getChangeCount() {
+        return changeCount;
+    }
+
+    public List<Group> getGroups() {
+        return groups;
+    }
+
+    public int getGroupIndex(int changeIndex) {
+        return (int) groupIndexes[changeIndex];
+    }
+
+    /** Returns the group of {@code shape}, adding an empty one if needed. */
+    public Group openGroup(ChangeShape shape) {
+        Group group = groupByShape.get(shape);
+        if (group == null) {
+            group = new Group(groups.size(), shape, new Batch(shape.getWordCount()));
+            groups.add(group);
+            groupByShape.put(shape, group);
+        }
+        return group;
+    }
+
+    public void append(ChangeShape shape, long[] words) {
+        Group group = openGroup(shape);
+        group.words().appendRow(words, 1);
+        appendGroupIndex(group.index());
+    }
+
+    /** Appends a change to one of this list's groups, with the words of a row of {@code source}. */
+    public void append(Group group, Batch source, int sourceRow) {
+        group.words().appendRow(source, sourceRow, 1);
+        appendGroupIndex(group.index());
+    }
+
+    public void appendAll(ChangeList source) {
+        int[] targetIndexes = new int[source.groups.size()];
+        for (Group group : source.groups) {
+            if (!group.words().isEmpty()) {
+                Group target = openGroup(group.shape());
+                target.words().appendAll(group.words());
+                targetIndexes[group.index()] = target.index();
+            }
+        }
+        ensureCapacity(changeCount + source.changeCount);
+        for (int index = 0; index < source.changeCount; index++) {
+            groupIndexes[changeCount++] = targetIndexes[source.getGroupIndex(index)];
+        }
+    }
+
+    /** Appends the changes of {@code source} from index {@code from} up to but excluding {@code to}. */
+    public void appendRange(ChangeList source, int from, int to) {
+        int[] nextRows = new int[source.groups.size()];
+        for (int index = 0; index < to; index++) {
+            Group group = source.groups.get(source.getGroupIndex(index));
+            int row = nextRows[group.index()]++;
+            if (index >= from) {
+                append(openGroup(group.shape()), group.words(), row);
+            }
+        }
+    }
+
+    /** Removes the changes from index {@code newChangeCount} on. */
+    public void truncate(int newChangeCount) {
+        while (changeCount > newChangeCount) {
+            Batch words = groups.get(getGroupIndex(--changeCount)).words();
+            words.setRowCount(words.getRowCount() - 1);
+        }
+    }
+
+    /** Removes all changes. Groups from before the call must not be used afterward. */
+    public void clear() {
+        if (groups.size() > MAX_RETAINED_GROUP_COUNT) {
+            groups.clear();
+            groupByShape.clear();
+        }
+        for (Group group : groups) {
+            group.words().clear();
+        }
+        changeCount = 0;
+    }
+
+    public void encode(ColumnCodec codec, ValuePool pool, ByteWriter writer) {
+        int[] encodedIndexes = new int[groups.size()];
+        int encodedGroupCount = 0;
+        for (Group group : groups) {
+            encodedIndexes[group.index()] = group.words().isEmpty() ? -1 : encodedGroupCount++;
+        }
+        writer.writeVarint(changeCount).writeVarint(encodedGroupCount);
+        for (Group group : groups) {
+            int rowCount = group.words().getRowCount();
+            if (rowCount > 0) {
+                group.shape().writeTo(writer);
+                writer.writeVarint(rowCount);
+                for (long[] column : group.words().getColumns()) {
+                    codec.encode(column, 0, rowCount, pool, writer);
+                }
+            }
+        }
+        if (encodedGroupCount > 1) {
+            long[] indexes = new long[changeCount];
+            Arrays.setAll(indexes, index -> encodedIndexes[getGroupIndex(index)]);
+            codec.encode(indexes, 0, changeCount, pool, writer);
+        }
+    }
+
+    /** Appends what {@link #encode} wrote. It is safe on untrusted bytes; after a failure the list must be cleared. */
+    public void appendEncoded(ByteReader reader, ColumnCodec codec, ValuePool pool) {
+        int count = reader.readVarintAsInt();
+        checkLimit("changeCount", count, MAX_CHANGE_COUNT);
+        int groupCount = reader.readCount();
+        checkLimit("groupCount", groupCount, count);
+        int[] targetIndexes = new int[groupCount];
+        int[] rowCounts = new int[groupCount];
+        long remainingRowCount = count;
+        long wordCount = 0;
+        for (int index = 0; index < groupCount; index++) {
+            ChangeShape shape = ChangeShape.readFrom(reader);
+            rowCounts[index] = reader.readVarintAsInt();
+            remainingRowCount -= rowCounts[index];
+            if (rowCounts[index] == 0 || remainingRowCount < 0 || shape.getWordCount() > reader.getRemaining()) {
+                throw reader.createMalformedError("rowCount", rowCounts[index]);
+            }
+            wordCount += (long) rowCounts[index] * shape.getWordCount();
+            checkLimit("wordCount", wordCount, MAX_WORD_COUNT);
+            Group group = openGroup(shape);
+            targetIndexes[index] = group.index();
+            decodeRows(reader, codec, pool, group.words(), rowCounts[index]);
+        }
+        if (remainingRowCount != 0) {
+            throw reader.createMalformedError("changeCount", count);
+        }
+        decodeGroupIndexes(reader, codec, pool, count, targetIndexes, rowCounts);
+    }
+
+    static void checkLimit(String name, long value, long limit) {
+        if (value > limit) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED, "a segment's %s=%d exceeds the limit of %d", name, value, limit);
+        }
+    }
+
+    private static void decodeRows(ByteReader reader, ColumnCodec codec, ValuePool pool, Batch words, int rowCount) {
+        int offset = words.getRowCount();
+        words.ensureCapacity(offset + rowCount);
+        for (long[] column : words.getColumns()) {
+            codec.decode(reader, column, offset, rowCount, pool);
+        }
+        words.setRowCount(offset + rowCount);
+    }
+
+    private void decodeGroupIndexes(
+            ByteReader reader, ColumnCodec codec, ValuePool pool, int count, int[] targetIndexes, int[] rowCounts) {
+        int end = changeCount + count;
+        ensureCapacity(end);
+        if (targetIndexes.length == 1) {
+            Arrays.fill(groupIndexes, changeCount, end, targetIndexes[0]);
+        } else {
+            codec.decode(reader, groupIndexes, changeCount, count, pool);
+            for (int index = changeCount; index < end; index++) {
+                long encodedIndex = groupIndexes[index];
+                if (encodedIndex < 0 || encodedIndex >= rowCounts.length || --rowCounts[(int) encodedIndex] < 0) {
+                    throw reader.createMalformedError("groupIndex", encodedIndex);
+                }
+                groupIndexes[index] = targetIndexes[(int) encodedIndex];
+            }
+        }
+        changeCount = end;
+    }
+
+    private void appendGroupIndex(int groupIndex) {
+        ensureCapacity(changeCount + 1);
+        groupIndexes[changeCount++] = groupIndex;
+    }
+
+    private void ensureCapacity(int capacity) {
+        if (capacity > groupIndexes.length) {
+            groupIndexes = Arrays.copyOf(groupIndexes, Math.max(capacity, 2 * groupIndexes.length));
+        }
+    }
+}

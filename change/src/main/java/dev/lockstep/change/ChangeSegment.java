@@ -1,0 +1,92 @@
+package dev.lockstep.change;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ValuePool;
+import java.util.Arrays;
+
+/**
+ * Consecutive transactions of one producer in encoded form, or one chunk of a large transaction, which looks like a
+ * segment of one transaction. The bytes travel unchanged from the client through the log to a worker:
+ *
+ * <pre>
+ * | version | transaction count | change count of each transaction, as a column | a {@link ChangeList} |
+ * </pre>
+ *
+ * The producer, the sequence numbers and a checksum belong to whatever carries the segment.
+ */
+public final class ChangeSegment {
+    private static final int FORMAT_VERSION = 1;
+
+    private final byte[] bytes;
+    private final int offset;
+    private final int length;
+
+    private ChangeSegment(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.offset = offset;
+        this.length = length;
+    }
+
+    /** Wraps bytes without copying or validating them. */
+    public static ChangeSegment wrap(byte[] bytes) {
+        return wrap(bytes, 0, bytes.length);
+    }
+
+    public static ChangeSegment wrap(byte[] bytes, int offset, int length) {
+        return new ChangeSegment(bytes, offset, length);
+    }
+
+    static ChangeSegment encode(long[] transactionSizes, ChangeList changes, ColumnCodec codec, ValuePool pool) {
+        ByteWriter writer = new ByteWriter(256 + 16 * changes.getChangeCount());
+        writer.writeVarint(FORMAT_VERSION).writeVarint(transactionSizes.length);
+        codec.encode(transactionSizes, 0, transactionSizes.length, pool, writer);
+        changes.encode(codec, pool, writer);
+        return wrap(writer.toByteArray());
+    }
+
+    /** Returns the encoded form, which the caller must not modify. */
+    public byte[] getBytes() {
+        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    public int getSizeBytes() {
+        return length;
+    }
+
+    public int getTransactionCount() {
+        return readTransactionCount(new ByteReader(bytes, offset, length));
+    }
+
+    /**
+     * Appends this segment's changes to {@code changes}. It is safe on untrusted bytes.
+     *
+     * @return for each transaction, the index in {@code changes} of its first change; and last, the change count
+     */
+    public int[] appendTo(ChangeList changes, ColumnCodec codec, ValuePool pool) {
+        ByteReader reader = new ByteReader(bytes, offset, length);
+        long[] sizes = new long[readTransactionCount(reader)];
+        codec.decode(reader, sizes, 0, sizes.length, pool);
+        int[] starts = new int[sizes.length + 1];
+        starts[0] = changes.getChangeCount();
+        changes.appendEncoded(reader, codec, pool);
+        for (int index = 0; index < sizes.length; index++) {
+            if (sizes[index] < 0 || sizes[index] > changes.getChangeCount() - starts[index]) {
+                throw reader.createMalformedError("transactionSize", sizes[index]);
+            }
+            starts[index + 1] = starts[index] + (int) sizes[index];
+        }
+        if (starts[sizes.length] != changes.getChangeCount() || reader.hasRemaining()) {
+            throw reader.createMalformedError("changeCount", changes.getChangeCount());
+        }
+        return starts;
+    }
+
+    private static int readTransactionCount(ByteReader reader) {
+        reader.checkVersion("change segment", FORMAT_VERSION);
+        int transactionCount = reader.readVarintAsInt();
+        ChangeList.checkLimit("transactionCount", transactionCount, ChangeList.MAX_CHANGE_COUNT);
+        return transactionCount;
+    }
+}

@@ -1,0 +1,37 @@
+package dev.lockstep.change;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ExpressionCodec;
+import java.util.List;
+
+/**
+ * Row-local assignments that apply where {@code predicate} is true. The expressions refer to the existing row's columns,
+ * followed by the proposed row's in an insert. {@code now()} is the commit timestamp.
+ */
+public record RowRule(List<Assignment> assignments, Expression predicate) {
+    /** A new value, of the column's type, for a column outside the primary key. */
+    public record Assignment(int columnIndex, Expression value) {}
+
+    public RowRule {
+        assignments = List.copyOf(assignments);
+    }
+
+    byte[] encode() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeList(
+                assignments,
+                (assignment, _) ->
+                        ExpressionCodec.write(assignment.value(), writer.writeVarint(assignment.columnIndex())));
+        ExpressionCodec.write(predicate, writer);
+        return writer.toByteArray();
+    }
+
+    static RowRule decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        return new RowRule(
+                reader.readList(_ -> new Assignment(reader.readVarintAsInt(), ExpressionCodec.read(reader))),
+                ExpressionCodec.read(reader));
+    }
+}

@@ -1,0 +1,192 @@
+package dev.lockstep.change;
+
+import com.google.common.base.Ascii;
+import com.google.common.math.LongMath;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.IntegerWords;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Checks that a word is the canonical encoding of a value that one column can hold. */
+public final class ValueChecker {
+    /** The longest text value, in UTF-8 bytes. */
+    public static final int MAX_TEXT_BYTES = 4 << 20;
+
+    private static final int MAX_NUMERIC_DIGITS = 1000;
+    private static final int MAX_NUMERIC_BYTES = 512;
+    private static final int MAX_LONG_DIGITS = 18;
+    private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
+    private static final long MIN_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+    private static final long MAX_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+    private static final long TIMESTAMP_DAY_LIMIT = LocalDate.of(294_247, 1, 1).toEpochDay();
+
+    private final String tableName;
+    private final Column column;
+    private final DataType type;
+    private final boolean isNullable;
+
+    /** Every word from {@code minWord} to {@code maxWord} is valid; the range is empty for text and uuid. */
+    private final long minWord;
+
+    private final long maxWord;
+
+    public ValueChecker(TableDefinition table, int columnIndex) {
+        tableName = table.name();
+        column = table.columns().get(columnIndex);
+        type = column.type();
+        isNullable = column.nullable() && !table.primaryKey().contains(columnIndex);
+        maxWord = computeMaxWord(type);
+        minWord = computeMinWord(type, maxWord);
+    }
+
+    /** Returns whether {@code word} is valid by its range alone, which is the fast path for numbers and dates. */
+    public boolean isInRange(long word) {
+        return word >= minWord && word <= maxWord;
+    }
+
+    /** Returns whether a fixed-point word that is neither NULL nor an error fits the column. */
+    public boolean fitsFixedPoint(long word, ValuePool pool) {
+        if (type.kind() == TypeKind.NUMERIC) {
+            int precision = type.precision() == DataType.UNSPECIFIED ? MAX_NUMERIC_DIGITS : type.precision();
+            return new BigDecimal(IntegerWords.toBigInteger(word, pool)).precision() <= precision;
+        }
+        return isInRange(word)
+                || (type.kind() == TypeKind.BIGINT
+                        && IntegerWords.toBigInteger(word, pool).bitLength() < Long.SIZE);
+    }
+
+    static void checkAddable(TableDefinition table, int columnIndex) {
+        DataType type = table.columns().get(columnIndex).type();
+        if (!type.isInteger() && type.kind() != TypeKind.NUMERIC && type.kind() != TypeKind.DOUBLE) {
+            throw LockstepException.format(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "cannot add to %s, which has type %s",
+                    new ValueChecker(table, columnIndex).describeColumn(),
+                    type);
+        }
+    }
+
+    String describeColumn() {
+        return "column \"%s\" of table \"%s\"".formatted(column.name(), tableName);
+    }
+
+    /** Throws an error that names the column and the value, unless the word is valid. */
+    void checkWord(long word, boolean isAddend, ValuePool pool) {
+        if (isInRange(word)) {
+            return;
+        }
+        if (word == Words.NULL) {
+            if (isAddend) {
+                throw LockstepException.format(ErrorCode.NOT_NULL_VIOLATION, "cannot add null to %s", describeColumn());
+            }
+            if (!isNullable) {
+                throw LockstepException.format(
+                        ErrorCode.NOT_NULL_VIOLATION,
+                        "null value in %s violates not-null constraint",
+                        describeColumn());
+            }
+        } else if (Words.isError(word)) {
+            throw createError(ErrorCode.INVALID_REQUEST, Words.toError(word), "is an error, not a value");
+        } else if (type.isText()) {
+            checkText(word, pool);
+        } else {
+            checkOtherType(word, pool);
+        }
+    }
+
+    private void checkText(long word, ValuePool pool) {
+        int characterCount = Utf8Text.countCharacters(word, pool);
+        if (characterCount < 0) {
+            throw createError(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION,
+                    TextWords.toString(word, pool),
+                    "is not valid UTF-8 without zero bytes");
+        }
+        if (TextWords.getByteLength(word, pool) > MAX_TEXT_BYTES) {
+            throw createError(
+                    ErrorCode.LIMIT_EXCEEDED, TextWords.toString(word, pool), "exceeds " + MAX_TEXT_BYTES + " bytes");
+        }
+        if (type.precision() != DataType.UNSPECIFIED && characterCount > type.precision()) {
+            throw createError(ErrorCode.STRING_TOO_LONG, TextWords.toString(word, pool), "is too long for " + type);
+        }
+    }
+
+    private void checkOtherType(long word, ValuePool pool) {
+        if (Words.isHandle(word) && pool.getBytes(word).length > MAX_NUMERIC_BYTES) {
+            throw createError(ErrorCode.NUMERIC_OUT_OF_RANGE, "...", "has over " + MAX_NUMERIC_DIGITS + " digits");
+        }
+        if (type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ) {
+            throw createError(ErrorCode.DATETIME_OUT_OF_RANGE, word, "is out of range for " + type);
+        }
+        Object value = decodeCanonical(word, pool);
+        boolean isOutOfRange = type.isFixedPoint()
+                ? !fitsFixedPoint(word, pool)
+                : value instanceof BigDecimal decimal
+                        && (decimal.scale() > MAX_NUMERIC_DIGITS || decimal.precision() > MAX_NUMERIC_DIGITS);
+        if (isOutOfRange) {
+            throw createError(ErrorCode.NUMERIC_OUT_OF_RANGE, value, "is out of range for " + type);
+        }
+    }
+
+    private Object decodeCanonical(long word, ValuePool pool) {
+        try {
+            // Integers are decoded without a range, so that the error for a large one can show it.
+            DataType decodedType = type.isInteger() ? DataType.numericWithScale(0) : type;
+            Object value = Objects.requireNonNull(Values.toObject(word, decodedType, pool));
+            if (Values.toWord(value, decodedType, pool) == word) {
+                return value;
+            }
+        } catch (RuntimeException _) {
+            throw createMalformedError(word);
+        }
+        throw createMalformedError(word);
+    }
+
+    private LockstepException createMalformedError(long word) {
+        return createError(ErrorCode.DATATYPE_MISMATCH, "word " + word, "does not encode a value of type " + type);
+    }
+
+    private LockstepException createError(ErrorCode code, Object value, String problem) {
+        String text = Ascii.truncate(value.toString(), MAX_MESSAGE_VALUE_LENGTH, "...");
+        return LockstepException.format(code, "value \"%s\" for %s %s", text, describeColumn(), problem);
+    }
+
+    private static long computeMaxWord(DataType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Words.TRUE;
+            case SMALLINT -> Short.MAX_VALUE;
+            case INTEGER -> Integer.MAX_VALUE;
+            case BIGINT, INTERVAL -> Long.MAX_VALUE;
+            case NUMERIC ->
+                type.precision() == DataType.UNSPECIFIED || type.precision() > MAX_LONG_DIGITS
+                        ? LongMath.pow(10, MAX_LONG_DIGITS)
+                        : LongMath.pow(10, type.precision()) - 1;
+            case DOUBLE -> Words.fromDouble(Double.POSITIVE_INFINITY);
+            case DATE -> MAX_DAY;
+            case TIMESTAMP, TIMESTAMPTZ -> TimeUnit.DAYS.toMicros(TIMESTAMP_DAY_LIMIT) - 1;
+            case TEXT, VARCHAR, UNKNOWN, UUID -> -1;
+        };
+    }
+
+    private static long computeMinWord(DataType type, long maxWord) {
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER, DOUBLE -> -maxWord - 1;
+            case BIGINT, INTERVAL -> Words.MIN_INLINE;
+            case NUMERIC -> -maxWord;
+            case DATE -> MIN_DAY;
+            case TIMESTAMP, TIMESTAMPTZ -> TimeUnit.DAYS.toMicros(MIN_DAY);
+            case BOOLEAN, TEXT, VARCHAR, UNKNOWN, UUID -> 0;
+        };
+    }
+}

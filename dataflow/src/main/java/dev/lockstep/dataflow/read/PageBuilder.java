@@ -1,0 +1,83 @@
+package dev.lockstep.dataflow.read;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import java.util.List;
+
+/** Filters and projects a relation's rows into a page. */
+final class PageBuilder {
+    /** Bounds the time that one page keeps the shard from its next step to about a millisecond. */
+    private static final int MAX_EXAMINED_ROW_COUNT = 8192;
+
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private final ValuePool pool;
+    private final Evaluator filter;
+    private final int[] filterColumns;
+    private final int[] columns;
+    private final Batch output;
+    private long examinedRowCount;
+    private long sizeBytes;
+
+    PageBuilder(ReadRequest request, ValuePool pool) {
+        Expression predicate = Expressions.bindNow(request.filter(), request.timestamp());
+        this.pool = pool;
+        this.filter = Evaluator.create(predicate, pool);
+        this.filterColumns =
+                Expressions.getReferencedColumns(predicate).stream().toArray();
+        this.columns = Ints.toArray(request.columns());
+        this.output = new Batch(columns.length);
+    }
+
+    boolean isFull() {
+        return examinedRowCount >= MAX_EXAMINED_ROW_COUNT || sizeBytes >= MAX_PAGE_BYTES;
+    }
+
+    /** Accounts for work, in rows, whether or not it yields any. */
+    void countExaminedRows(int rowCount) {
+        examinedRowCount += rowCount;
+    }
+
+    /** Adds the rows that pass the filter, and throws the error of a row for which the filter fails. */
+    void addRows(Batch rows) {
+        long[] words = new long[rows.getColumnCount()];
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            for (int column : filterColumns) {
+                words[column] = rows.getWord(column, row);
+            }
+            long condition = filter.evaluate(words);
+            if (Words.isError(condition)) {
+                ErrorCode code = Words.toError(condition);
+                throw LockstepException.format(code, "the filter fails for a row with error=%s", code.getWireName());
+            }
+            if (condition == Words.TRUE) {
+                addRow(rows, row);
+            }
+        }
+    }
+
+    ReadPage build(long nextPosition, List<ViewError> errors, ColumnCodec codec) {
+        ByteWriter writer = new ByteWriter();
+        codec.encodeBatch(output, pool, writer);
+        return new ReadPage(output.getRowCount(), writer.toByteArray(), nextPosition, errors);
+    }
+
+    private void addRow(Batch rows, int row) {
+        int target = output.addRow(rows.getWeight(row));
+        for (int index = 0; index < columns.length; index++) {
+            long word = rows.getWord(columns[index], row);
+            output.getColumn(index)[target] = word;
+            sizeBytes += Words.isHandle(word) ? pool.getBytes(word).length : Long.BYTES;
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package dev.lockstep.dataflow.read;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.table.BaseTable;
+import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.dataflow.table.KeylessTable;
+import dev.lockstep.dataflow.table.TableDelta;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.state.RowSnapshot;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableLayout;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Serves one shard's tables and views as of any timestamp within the store's history, one bounded page at a time, between
+ * steps. A view's source and errors are themselves kept by timestamp, because a new plan may move a view to other state.
+ */
+public final class ShardReader {
+    /** Small enough that a range of wide rows does not exceed the page size by much. */
+    private static final int RANGE_ROW_COUNT = 512;
+
+    private static final int MAX_LOOKUP_ROW_COUNT = 8192;
+    private static final int CHUNK_COST_IN_ROWS = 8;
+
+    private final StateStore store;
+    private final BaseTables tables;
+    private final SnapshotCache snapshots;
+    private final ColumnCodec codec = new ColumnCodec();
+    private final Map<Integer, NavigableMap<Long, ViewSource>> sourcesByView = new HashMap<>();
+    private final NavigableMap<Long, List<ViewError>> errorsByTimestamp = new TreeMap<>(Map.of(0L, List.of()));
+
+    public ShardReader(StateStore store, BaseTables tables) {
+        this.store = store;
+        this.tables = tables;
+        this.snapshots = new SnapshotCache(store);
+    }
+
+    /** Serves a view from {@code source} for the current and later timestamps. */
+    public void setView(int viewId, ViewSource source) {
+        NavigableMap<Long, ViewSource> sources = sourcesByView.computeIfAbsent(viewId, _ -> new TreeMap<>());
+        sources.put(store.getTimestamp(), source);
+        discardHistory(sources);
+    }
+
+    public void removeView(int viewId) {
+        sourcesByView.remove(viewId);
+    }
+
+    /** Records this shard's errors at the current timestamp. It must be called at the end of every step. */
+    public void recordErrors(List<ViewError> errors) {
+        if (!errors.equals(errorsByTimestamp.lastEntry().getValue())) {
+            errorsByTimestamp.put(store.getTimestamp(), List.copyOf(errors));
+            discardHistory(errorsByTimestamp);
+        }
+        snapshots.expireLeases();
+    }
+
+    /**
+     * Returns a page.
+     *
+     * @throws LockstepException UNAVAILABLE before the shard reaches the timestamp, TIMESTAMP_COMPACTED once it is too
+     *     old, UNDEFINED_TABLE if the relation does not exist at it, or the error of a row for which the filter fails
+     */
+    public ReadPage read(ReadRequest request) {
+        checkTimestamp(request.timestamp());
+        PageBuilder page = new PageBuilder(request, store.getPool());
+        BaseTable table = tables.findTable(request.relationId());
+        long nextPosition = switch (table) {
+            case KeylessTable keyless -> readChunks(keyless, request, page);
+            case KeyedTable keyed ->
+                readRows(
+                        new ViewSource(keyed.getRows(), listKeyColumns(keyed.getDefinition()), keyed::toTableOrder),
+                        request,
+                        page);
+            case null -> readRows(getViewSource(request), request, page);
+        };
+        return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of(), codec);
+    }
+
+    static List<Expression> listKeyColumns(TableDefinition table) {
+        return table.primaryKey().stream()
+                .<Expression>map(column -> new Expression.ColumnReference(
+                        column, table.columns().get(column).type()))
+                .toList();
+    }
+
+    private void checkTimestamp(long timestamp) {
+        if (timestamp > store.getTimestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "timestamp=%d is after the newest one, %d", timestamp, store.getTimestamp());
+        }
+        if (timestamp < store.getHorizon()) {
+            throw LockstepException.format(
+                    ErrorCode.TIMESTAMP_COMPACTED,
+                    "timestamp=%d is older than the oldest readable timestamp, %d",
+                    timestamp,
+                    store.getHorizon());
+        }
+    }
+
+    private ViewSource getViewSource(ReadRequest request) {
+        NavigableMap<Long, ViewSource> sources = sourcesByView.get(request.relationId());
+        Map.Entry<Long, ViewSource> entry = sources == null ? null : sources.floorEntry(request.timestamp());
+        if (entry == null) {
+            throw LockstepException.format(
+                    ErrorCode.UNDEFINED_TABLE,
+                    "relation with id=%d does not exist at timestamp=%d",
+                    request.relationId(),
+                    request.timestamp());
+        }
+        return entry.getValue();
+    }
+
+    private List<ViewError> getErrors(ReadRequest request) {
+        return errorsByTimestamp.floorEntry(request.timestamp()).getValue().stream()
+                .filter(error -> error.viewId() == request.relationId())
+                .toList();
+    }
+
+    private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        long position = Math.max(request.position(), table.getFirstPosition());
+        for (long limit = table.getPositionLimitAt(request.timestamp()); position < limit; position++) {
+            if (page.isFull()) {
+                snapshots.renewLease(request.timestamp(), Map.of());
+                return position;
+            }
+            rows.clear();
+            table.readChunk(position, request.timestamp(), rows);
+            page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
+            page.addRows(rows);
+        }
+        return ReadPage.END;
+    }
+
+    private long readRows(ViewSource source, ReadRequest request, PageBuilder page) {
+        RowTable table = source.table();
+        Batch rows = new Batch(table.getLayout().getWidth());
+        if (request.position() == ReadRequest.START && tryLookUp(source, request, rows)) {
+            addStoredRows(source, rows, page);
+            return ReadPage.END;
+        }
+        RowSnapshot snapshot = snapshots.openSnapshot(table, request.timestamp());
+        long position = request.position();
+        boolean isCaughtUp = snapshot.catchUp();
+        while (isCaughtUp && position < RowTable.POSITION_LIMIT && !page.isFull()) {
+            rows.clear();
+            position = snapshot.readRange(position, RANGE_ROW_COUNT, rows);
+            page.countExaminedRows(RANGE_ROW_COUNT);
+            addStoredRows(source, rows, page);
+        }
+        if (position == RowTable.POSITION_LIMIT) {
+            return ReadPage.END;
+        }
+        snapshots.renewLease(request.timestamp(), Map.of(table, snapshot));
+        return position;
+    }
+
+    /** Reads the rows through an index if the filter fixes the key, or the prefix of a small group. */
+    private boolean tryLookUp(ViewSource source, ReadRequest request, Batch rows) {
+        RowTable table = source.table();
+        TableLayout layout = table.getLayout();
+        long[] prefix = new Equalities(request.filter()).evaluatePrefix(source.keyPrefix(), store.getPool());
+        if (prefix.length < layout.keyWidth()) {
+            if (!layout.hasGroups() || prefix.length < layout.groupWidth()) {
+                return false;
+            }
+            prefix = Arrays.copyOf(prefix, layout.groupWidth());
+            int firstRow = table.findGroup(prefix);
+            if (firstRow != RowTable.ABSENT && table.getGroupSize(firstRow) > MAX_LOOKUP_ROW_COUNT) {
+                return false;
+            }
+        }
+        RowSnapshot.lookUp(store, table, request.timestamp(), prefix, rows);
+        return true;
+    }
+
+    private static void addStoredRows(ViewSource source, Batch rows, PageBuilder page) {
+        if (rows.getRowCount() <= TableDelta.MAX_ROW_COUNT) {
+            page.addRows(source.toViewRows().apply(rows));
+            return;
+        }
+        Batch chunk = new Batch(rows.getColumnCount());
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            chunk.appendRow(rows, row, 1);
+            if (chunk.getRowCount() == TableDelta.MAX_ROW_COUNT || row == rows.getRowCount() - 1) {
+                addStoredRows(source, chunk, page);
+                chunk.clear();
+            }
+        }
+    }
+
+    private void discardHistory(NavigableMap<Long, ?> valueByTimestamp) {
+        Long oldestNeeded = valueByTimestamp.floorKey(store.getHorizon());
+        if (oldestNeeded != null) {
+            valueByTimestamp.headMap(oldestNeeded).clear();
+        }
+    }
+}

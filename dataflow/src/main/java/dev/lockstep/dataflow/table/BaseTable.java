@@ -1,0 +1,85 @@
+package dev.lockstep.dataflow.table;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.Words;
+import dev.lockstep.plan.catalog.TableRetention;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's rows of a table. Each row has a position, on which replicas agree and which survives a restore into the
+ * same shard count, so a backfill can scan the table by ranges of positions while it changes.
+ */
+public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
+    private final TableDefinition definition;
+    private @Nullable TableRetention retention;
+
+    /** Derived from the rows when it is first needed, so it is not part of a checkpoint. */
+    private @Nullable ExpiryQueue expiryQueue;
+
+    BaseTable(TableDefinition definition) {
+        this.definition = definition;
+    }
+
+    public final TableDefinition getDefinition() {
+        return definition;
+    }
+
+    public abstract long getRowCount();
+
+    public abstract long getSizeBytes();
+
+    /** Returns an exclusive upper bound of the rows' positions. It may grow with the table. */
+    public abstract long getPositionLimit();
+
+    /** Returns the end of a range that starts at {@code fromPosition} and holds about {@code rowCount} rows. */
+    public abstract long getRangeEnd(long fromPosition, int rowCount);
+
+    /** Passes on the current rows in a range of positions, in chunks of at most {@link TableDelta#MAX_ROW_COUNT}. */
+    public abstract void scanRange(long fromPosition, long toPosition, Consumer<Batch> consumer);
+
+    abstract void applyChanges(TableChanges changes, ApplyContext context);
+
+    /** Deletes the rows whose {@code column} is at most {@code cutoff}, among those that the queue has due. */
+    abstract void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context);
+
+    abstract void fillExpiryQueue(ExpiryQueue queue, int column);
+
+    abstract void drop();
+
+    final void setRetention(@Nullable TableRetention newRetention) {
+        if (!Objects.equals(retention, newRetention)) {
+            retention = newRetention;
+            expiryQueue = null;
+        }
+    }
+
+    final void expireRows(ApplyContext context) {
+        if (retention == null) {
+            return;
+        }
+        // Updates leave stale entries behind, which a rebuild discards.
+        if (expiryQueue == null || expiryQueue.getSize() > 2 * getRowCount() + TableDelta.MAX_ROW_COUNT) {
+            expiryQueue = new ExpiryQueue();
+            fillExpiryQueue(expiryQueue, retention.columnIndex());
+        }
+        long cutoffMillis = context.timestamp() - retention.period().toMillis();
+        long cutoff = Math.max(Words.MIN_INLINE, TimeUnit.MILLISECONDS.toMicros(cutoffMillis));
+        deleteExpiredRows(expiryQueue, retention.columnIndex(), cutoff, context);
+    }
+
+    /** Returns the column that rows expire by, or -1. */
+    final int getRetentionColumn() {
+        return retention == null ? -1 : retention.columnIndex();
+    }
+
+    /** Asks for a row or chunk to be examined once the cutoff reaches {@code time}. */
+    final void scheduleExpiry(long time, long id) {
+        if (expiryQueue != null) {
+            expiryQueue.add(time, id);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package dev.lockstep.dataflow.table;
+
+import dev.lockstep.change.ChangeList;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.StateStore;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's base tables. In each step, stage 0 calls {@link #route} for the shard's segments, and stage 1 calls {@link
+ * #receive} for what the other shards routed here and then {@link #apply}. What is routed is a sequence of
+ *
+ * <pre>
+ * | the segment's order | byte count: 4 bytes | a {@link ChangeList} |
+ * </pre>
+ */
+public final class BaseTables {
+    /** Small shares are merged up to this many changes, so that probes and chunks are batched at any shard count. */
+    private static final int TARGET_PENDING_COUNT = 4096;
+
+    private final StateStore store;
+    private final ValuePool pool;
+    private final int shardIndex;
+    private final int shardCount;
+    private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
+    private final Map<Integer, TableChanges> changesByTable = new HashMap<>();
+    private final KeylessTable missedUpdatesTable;
+    private final MissedUpdates missedUpdates;
+    private final ChangeRouter router;
+    private final ColumnCodec codec = new ColumnCodec();
+    private final ChangeList decoded = new ChangeList();
+    private final ChangeList pending = new ChangeList();
+    private final List<Share> shares = new ArrayList<>();
+
+    /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
+    private record Share(long order, Runnable loader) {}
+
+    public BaseTables(StateStore store, int shardIndex, int shardCount) {
+        this.store = store;
+        this.pool = store.getPool();
+        this.shardIndex = shardIndex;
+        this.shardCount = shardCount;
+        missedUpdatesTable = new KeylessTable(store, TableDefinition.MISSED_UPDATES);
+        missedUpdates = new MissedUpdates(pool);
+        router = new ChangeRouter(pool, shardIndex, shardCount, tables::get);
+        tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdatesTable);
+    }
+
+    /** Opens the tables of these catalogs and drops all others. The last catalog with a table sets its retention. */
+    public void setCatalogs(List<Catalog> catalogs) {
+        Set<Integer> droppedIds = new HashSet<>(tables.keySet());
+        droppedIds.remove(TableDefinition.MISSED_UPDATES.id());
+        for (Catalog catalog : catalogs) {
+            for (CatalogTable table : catalog.getTables()) {
+                droppedIds.remove(table.id());
+                tables.computeIfAbsent(table.id(), _ -> createTable(table.definition()))
+                        .setRetention(table.retention());
+            }
+        }
+        for (int tableId : droppedIds) {
+            Objects.requireNonNull(tables.remove(tableId)).drop();
+            changesByTable.remove(tableId);
+        }
+    }
+
+    public @Nullable BaseTable findTable(int tableId) {
+        return tables.get(tableId);
+    }
+
+    public BaseTable getTable(int tableId) {
+        return Objects.requireNonNull(tables.get(tableId), () -> "no table has tableId=" + tableId);
+    }
+
+    public Collection<BaseTable> getTables() {
+        return Collections.unmodifiableCollection(tables.values());
+    }
+
+    /**
+     * Routes a valid segment, less its first {@code skipCount} transactions.
+     *
+     * @param order the segment's rank among all segments of the timestamp
+     * @param writerByShard is asked only for other shards that get any changes
+     */
+    public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
+        if (shardCount == 1 && skipCount == 0) {
+            shares.add(new Share(order, () -> segment.appendTo(pending, codec, pool)));
+            return;
+        }
+        decoded.clear();
+        int[] transactionStarts = segment.appendTo(decoded, codec, pool);
+        router.split(decoded, transactionStarts[skipCount], (changes, shard) -> {
+            if (shard == shardIndex) {
+                ChangeList copy = new ChangeList();
+                copy.appendAll(changes);
+                shares.add(new Share(order, () -> pending.appendAll(copy)));
+            } else {
+                writeShare(order, changes, writerByShard.apply(shard));
+            }
+        });
+    }
+
+    /** Consumes the rest of {@code reader}, whose array must stay unchanged until {@link #apply} returns. */
+    public void receive(ByteReader reader) {
+        while (reader.hasRemaining()) {
+            long order = reader.readVarint();
+            ByteReader changes = reader.readSlice(reader.readInt());
+            shares.add(new Share(order, () -> pending.appendEncoded(changes, codec, pool)));
+        }
+    }
+
+    /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
+    public void apply(Consumer<TableDelta> consumer) {
+        ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates);
+        shares.sort(Comparator.comparingLong(Share::order));
+        for (Share share : shares) {
+            share.loader().run();
+            if (pending.getChangeCount() >= TARGET_PENDING_COUNT) {
+                applyPending(context);
+            }
+        }
+        shares.clear();
+        if (pending.getChangeCount() > 0) {
+            applyPending(context);
+        }
+        tables.values().forEach(table -> table.expireRows(context));
+    }
+
+    private BaseTable createTable(TableDefinition definition) {
+        return definition.hasPrimaryKey() ? new KeyedTable(store, definition) : new KeylessTable(store, definition);
+    }
+
+    private void writeShare(long order, ChangeList changes, ByteWriter writer) {
+        int start = writer.writeVarint(order).writeInt(0).getSize();
+        changes.encode(codec, pool, writer);
+        int end = writer.getSize();
+        writer.setSize(start - Integer.BYTES);
+        writer.writeInt(end - start).setSize(end);
+    }
+
+    /** Tables do not depend on each other, so each takes all its pending changes in turn. */
+    private void applyPending(ApplyContext context) {
+        TableChanges[] changesByGroup = pending.getGroups().stream()
+                .map(group ->
+                        changesByTable.computeIfAbsent(group.shape().getTableId(), _ -> new TableChanges(pending)))
+                .toArray(TableChanges[]::new);
+        int[] nextRows = new int[changesByGroup.length];
+        for (int index = 0; index < pending.getChangeCount(); index++) {
+            int groupIndex = pending.getGroupIndex(index);
+            changesByGroup[groupIndex].add(groupIndex, nextRows[groupIndex]++);
+        }
+        tables.forEach((tableId, table) -> {
+            TableChanges changes = changesByTable.get(tableId);
+            if (changes != null && changes.getCount() > 0) {
+                table.applyChanges(changes, context);
+            }
+        });
+        changesByTable.values().forEach(TableChanges::clear);
+        pending.clear();
+        Batch missedRows = missedUpdates.getRows();
+        missedUpdatesTable.appendRows(missedRows, 0, missedRows.getRowCount(), context);
+        missedRows.clear();
+    }
+}

@@ -1,0 +1,159 @@
+package dev.lockstep.dataflow.table;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.change.ChangeList;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableLayout;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A table with a primary key, hashed on that key. A stored row has the key's columns first and then the others in table
+ * order. Keys are stored normalized, so that values that SQL considers equal, such as 1.0 and 1.00, are one key.
+ */
+public final class KeyedTable extends BaseTable {
+    private final StateStore store;
+    private final RowTable rows;
+    private final int[] tableColumnByStored;
+    private final int[] storedColumnByTable;
+    private final Map<Integer, Evaluator> normalizerByKeyIndex = new HashMap<>();
+    private final KeyedRowWriter writer;
+    private final KeyedChangeApplier applier;
+
+    KeyedTable(StateStore store, TableDefinition definition) {
+        super(definition);
+        this.store = store;
+        int[] key = Ints.toArray(definition.primaryKey());
+        int columnCount = definition.columns().size();
+        IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(key, column));
+        tableColumnByStored = Ints.concat(key, others.toArray());
+        storedColumnByTable = new int[columnCount];
+        Arrays.setAll(storedColumnByTable, column -> Ints.indexOf(tableColumnByStored, column));
+        TableLayout layout =
+                TableLayout.of(key.length, columnCount - key.length).withVersioning(true);
+        rows = store.openTable("table/" + definition.id(), key.length > 1 ? layout.withGroupWidth(1) : layout);
+        for (int index = 0; index < key.length; index++) {
+            Expression column = new Expression.ColumnReference(
+                    0, definition.columns().get(key[index]).type());
+            Expression normalized = Calls.normalizeKey(column);
+            if (!normalized.equals(column)) {
+                normalizerByKeyIndex.put(index, Evaluator.create(normalized, store.getPool()));
+            }
+        }
+        writer = new KeyedRowWriter(this);
+        applier = new KeyedChangeApplier(this, writer);
+    }
+
+    /** Returns the stored rows, which the caller must not modify. */
+    public RowTable getRows() {
+        return rows;
+    }
+
+    /** Returns the column of {@link #getRows} that holds a column of the table. */
+    public int getStoredColumn(int tableColumn) {
+        return storedColumnByTable[tableColumn];
+    }
+
+    /** Returns stored rows with their columns in table order, without copying them. */
+    public Batch toTableOrder(Batch storedRows) {
+        long[][] columns = new long[storedColumnByTable.length][];
+        Arrays.setAll(columns, column -> storedRows.getColumn(storedColumnByTable[column]));
+        return new Batch(columns, storedRows.getWeights(), storedRows.getRowCount());
+    }
+
+    @Override
+    public long getRowCount() {
+        return rows.getRowCount();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return rows.getSizeBytes();
+    }
+
+    @Override
+    public long getPositionLimit() {
+        return RowTable.POSITION_LIMIT;
+    }
+
+    @Override
+    public long getRangeEnd(long fromPosition, int rowCount) {
+        return rows.getRangeEnd(fromPosition, rowCount);
+    }
+
+    @Override
+    public void scanRange(long fromPosition, long toPosition, Consumer<Batch> consumer) {
+        IntArrayList found = new IntArrayList();
+        rows.scanRange(fromPosition, Math.min(toPosition, RowTable.POSITION_LIMIT), found);
+        Batch chunk = new Batch(storedColumnByTable.length, found.isEmpty() ? 0 : TableDelta.MAX_ROW_COUNT);
+        for (int from = 0; from < found.size(); from += TableDelta.MAX_ROW_COUNT) {
+            int count = Math.min(TableDelta.MAX_ROW_COUNT, found.size() - from);
+            chunk.clear();
+            rows.readRows(Arrays.copyOfRange(found.elements(), from, from + count), count, chunk);
+            consumer.accept(toTableOrder(chunk));
+        }
+    }
+
+    ValuePool getPool() {
+        return store.getPool();
+    }
+
+    int getTableColumn(int storedColumn) {
+        return tableColumnByStored[storedColumn];
+    }
+
+    /** Returns the key columns of a group of changes that name a key, after normalizing them in place. */
+    long[][] prepareKeyColumns(ChangeList.Group group) {
+        boolean isInsert = group.shape().getKind().isInsert();
+        long[][] keyColumns = new long[rows.getLayout().keyWidth()][];
+        Arrays.setAll(keyColumns, index -> group.words().getColumn(isInsert ? tableColumnByStored[index] : index));
+        normalizerByKeyIndex.forEach((index, normalizer) -> {
+            for (int row = 0; row < group.words().getRowCount(); row++) {
+                keyColumns[index][row] = normalizer.evaluate(new long[] {keyColumns[index][row]});
+            }
+        });
+        return keyColumns;
+    }
+
+    @Override
+    void applyChanges(TableChanges changes, ApplyContext context) {
+        applier.applyChanges(changes, context);
+    }
+
+    @Override
+    void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
+        while (queue.hasDueEntry(cutoff)) {
+            int row = (int) queue.removeFirst();
+            long time = rows.contains(row) ? rows.get(row, storedColumnByTable[column]) : Words.NULL;
+            if (Words.isInline(time) && time <= cutoff) {
+                writer.deleteRow(row);
+                writer.flushIfFull(context);
+            }
+        }
+        writer.flush(context);
+    }
+
+    @Override
+    void fillExpiryQueue(ExpiryQueue queue, int column) {
+        for (int row = rows.getNextRow(0); row != RowTable.ABSENT; row = rows.getNextRow(row + 1)) {
+            queue.add(rows.get(row, storedColumnByTable[column]), row);
+        }
+    }
+
+    @Override
+    void drop() {
+        store.dropTable(rows.getName());
+    }
+}

@@ -1,0 +1,258 @@
+package dev.lockstep.dataflow.table;
+
+import dev.lockstep.change.ChangeKind;
+import dev.lockstep.change.ChangeList;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.Words;
+import dev.lockstep.state.Chunk;
+import dev.lockstep.state.ChunkLog;
+import dev.lockstep.state.StateStore;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A multiset table: encoded chunks of rows, kept on the shard that decoded them. A row's position is its chunk's sequence
+ * number. Updates and deletes rewrite whole chunks. A chunk's sort key is its earliest value in any timestamp column,
+ * which bounds its first expiry under any retention setting.
+ */
+public final class KeylessTable extends BaseTable {
+    private final StateStore store;
+    private final ChunkLog log;
+    private final int[] timestampColumns;
+    private final ColumnCodec codec = new ColumnCodec();
+    private final ByteWriter chunkWriter = new ByteWriter();
+    private final Batch deltaRows;
+    private final TableDelta delta;
+    private long deltaSequence;
+
+    /** What a scan does to a row. */
+    private enum Verdict {
+        KEEP,
+        UPDATE,
+        DELETE
+    }
+
+    /** Decides on a row, which it modifies for an update. */
+    private interface RowEditor {
+        Verdict edit(long[] row);
+    }
+
+    KeylessTable(StateStore store, TableDefinition definition) {
+        super(definition);
+        this.store = store;
+        log = store.openLog("table/" + definition.id());
+        timestampColumns = IntStream.range(0, definition.columns().size())
+                .filter(column ->
+                        isTimestamp(definition.columns().get(column).type().kind()))
+                .toArray();
+        deltaRows = new Batch(definition.columns().size(), TableDelta.MAX_ROW_COUNT);
+        delta = new TableDelta(definition.id(), deltaRows, _ -> deltaSequence);
+    }
+
+    @Override
+    public long getRowCount() {
+        return log.getRowCount();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return log.getSizeBytes();
+    }
+
+    /** Returns a position below which no readable timestamp has rows. */
+    public long getFirstPosition() {
+        return log.getFirstSequence();
+    }
+
+    @Override
+    public long getPositionLimit() {
+        return log.getSequenceLimit();
+    }
+
+    /** Returns a position from which on there were no rows at a readable timestamp. */
+    public long getPositionLimitAt(long timestamp) {
+        return log.getSequenceLimitAt(timestamp);
+    }
+
+    @Override
+    public long getRangeEnd(long fromPosition, int rowCount) {
+        long sequence = Math.max(fromPosition, log.getFirstSequence());
+        for (long remaining = rowCount; remaining > 0 && sequence < log.getSequenceLimit(); sequence++) {
+            remaining -= log.getRowCount(sequence);
+        }
+        return sequence;
+    }
+
+    @Override
+    public void scanRange(long fromPosition, long toPosition, Consumer<Batch> consumer) {
+        Batch rows = new Batch(deltaRows.getColumnCount());
+        long end = Math.min(toPosition, log.getSequenceLimit());
+        for (long sequence = Math.max(fromPosition, log.getFirstSequence()); sequence < end; sequence++) {
+            rows.clear();
+            readChunk(sequence, store.getTimestamp(), rows);
+            if (!rows.isEmpty()) {
+                consumer.accept(rows);
+            }
+        }
+    }
+
+    /** Appends the rows that were at a position at a readable timestamp. */
+    public void readChunk(long position, long timestamp, Batch rows) {
+        Chunk chunk = log.read(position, timestamp);
+        if (!chunk.isEmpty()) {
+            codec.decodeBatch(new ByteReader(chunk.bytes()), rows, store.getPool());
+        }
+    }
+
+    @Override
+    void applyChanges(TableChanges changes, ApplyContext context) {
+        for (int from = 0; from < changes.getCount(); ) {
+            ChangeList.Group group = changes.getGroup(from);
+            if (group.shape().getKind() == ChangeKind.INSERT) {
+                int to = changes.findRunEnd(from, changes.getCount());
+                appendRows(group.words(), changes.getRow(from), to - from, context);
+                from = to;
+            } else {
+                applyBroadcast(group, context);
+                from++;
+            }
+        }
+    }
+
+    void appendRows(Batch source, int firstRow, int rowCount, ApplyContext context) {
+        for (int offset = 0; offset < rowCount; offset += TableDelta.MAX_ROW_COUNT) {
+            int count = Math.min(TableDelta.MAX_ROW_COUNT, rowCount - offset);
+            for (int column = 0; column < source.getColumnCount(); column++) {
+                System.arraycopy(source.getColumn(column), firstRow + offset, deltaRows.getColumn(column), 0, count);
+            }
+            Arrays.fill(deltaRows.getWeights(), 0, count, 1);
+            deltaRows.setRowCount(count);
+            Chunk chunk = encodeChunk(deltaRows);
+            deltaSequence = log.append(chunk);
+            scheduleExpiry(chunk.sortKey(), deltaSequence);
+            flushDelta(context);
+        }
+    }
+
+    @Override
+    void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
+        while (queue.hasDueEntry(cutoff)) {
+            long sequence = queue.removeFirst();
+            Batch kept =
+                    editChunk(sequence, deleteIf(row -> Words.isInline(row[column]) && row[column] <= cutoff), context);
+            if (!kept.isEmpty()) {
+                queue.add(findEarliestTime(kept, column), sequence);
+            }
+        }
+    }
+
+    @Override
+    void fillExpiryQueue(ExpiryQueue queue, int column) {
+        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+            if (log.getRowCount(sequence) > 0) {
+                queue.add(log.getSortKey(sequence), sequence);
+            }
+        }
+    }
+
+    @Override
+    void drop() {
+        store.dropLog(log.getName());
+    }
+
+    private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
+        RuleEvaluator rule =
+                new RuleEvaluator(group.shape().decodeRule(), getDefinition(), store.getPool(), context.timestamp());
+        RowEditor editor = group.shape().getKind() == ChangeKind.DELETE_WHERE
+                ? deleteIf(rule::matches)
+                : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
+        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+            editChunk(sequence, editor, context);
+        }
+    }
+
+    /** Rewrites a chunk if the editor changes any of its rows, and returns its new rows. */
+    private Batch editChunk(long sequence, RowEditor editor, ApplyContext context) {
+        Batch oldRows = new Batch(deltaRows.getColumnCount());
+        readChunk(sequence, context.timestamp(), oldRows);
+        Batch newRows = new Batch(oldRows.getColumnCount(), oldRows.getRowCount());
+        Batch changes = new Batch(oldRows.getColumnCount());
+        boolean hasUpdate = false;
+        for (int index = 0; index < oldRows.getRowCount(); index++) {
+            long[] row = oldRows.copyRow(index);
+            Verdict verdict = editor.edit(row);
+            if (verdict != Verdict.KEEP) {
+                changes.appendRow(oldRows, index, -1);
+            }
+            if (verdict == Verdict.UPDATE) {
+                changes.appendRow(row, 1);
+                hasUpdate = true;
+            }
+            if (verdict != Verdict.DELETE) {
+                newRows.appendRow(row, 1);
+            }
+        }
+        if (!changes.isEmpty()) {
+            Chunk chunk = encodeChunk(newRows);
+            log.replace(sequence, chunk);
+            scheduleExpiry(hasUpdate ? chunk.sortKey() : Words.NULL, sequence);
+            emitChanges(sequence, changes, context);
+        }
+        return newRows;
+    }
+
+    private void emitChanges(long sequence, Batch changes, ApplyContext context) {
+        deltaSequence = sequence;
+        for (int index = 0; index < changes.getRowCount(); index++) {
+            deltaRows.appendRow(changes, index, changes.getWeight(index));
+            if (deltaRows.getRowCount() == TableDelta.MAX_ROW_COUNT) {
+                flushDelta(context);
+            }
+        }
+        flushDelta(context);
+    }
+
+    private void flushDelta(ApplyContext context) {
+        delta.markInsertOrDelete();
+        delta.flush(context.consumer());
+    }
+
+    private Chunk encodeChunk(Batch rows) {
+        if (rows.isEmpty()) {
+            return Chunk.EMPTY;
+        }
+        long earliestTime = Long.MAX_VALUE;
+        for (int column : timestampColumns) {
+            earliestTime = Math.min(earliestTime, findEarliestTime(rows, column));
+        }
+        chunkWriter.clear();
+        codec.encodeBatch(rows, store.getPool(), chunkWriter);
+        return new Chunk(rows.getRowCount(), earliestTime, chunkWriter.toByteArray());
+    }
+
+    private static long findEarliestTime(Batch rows, int column) {
+        long[] words = rows.getColumn(column);
+        long earliestTime = Long.MAX_VALUE;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (words[row] < earliestTime && Words.isInline(words[row])) {
+                earliestTime = words[row];
+            }
+        }
+        return earliestTime;
+    }
+
+    private static RowEditor deleteIf(Predicate<long[]> predicate) {
+        return row -> predicate.test(row) ? Verdict.DELETE : Verdict.KEEP;
+    }
+
+    private static boolean isTimestamp(TypeKind kind) {
+        return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.lockstep.dataflow.table;
+
+import dev.lockstep.change.RowRule;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Evaluates a {@link RowRule} at one timestamp. A transaction never aborts, so errors become data: an assignment that
+ * fails, yields NULL for a NOT NULL column, or whose predicate fails stores an error in its cell. A delete keeps a row
+ * for which its predicate fails.
+ */
+final class RuleEvaluator {
+    private final TableDefinition table;
+    private final Evaluator predicate;
+    private final int[] columns;
+    private final Evaluator[] values;
+    private final long[] results;
+
+    RuleEvaluator(RowRule rule, TableDefinition table, ValuePool pool, long timestamp) {
+        List<RowRule.Assignment> assignments = rule.assignments();
+        this.table = table;
+        this.predicate = createEvaluator(rule.predicate(), pool, timestamp);
+        this.columns =
+                assignments.stream().mapToInt(RowRule.Assignment::columnIndex).toArray();
+        this.values = new Evaluator[columns.length];
+        this.results = new long[columns.length];
+        Arrays.setAll(values, index -> createEvaluator(assignments.get(index).value(), pool, timestamp));
+    }
+
+    boolean matches(long[] row) {
+        return predicate.evaluate(row) == Words.TRUE;
+    }
+
+    /** Applies the assignments to {@code row} in place, and returns whether that changed it. */
+    boolean assign(long[] row) {
+        long condition = predicate.evaluate(row);
+        if (condition != Words.TRUE && !Words.isError(condition)) {
+            return false;
+        }
+        for (int index = 0; index < columns.length; index++) {
+            long word = Words.isError(condition) ? condition : values[index].evaluate(row);
+            boolean violatesNotNull =
+                    word == Words.NULL && !table.columns().get(columns[index]).nullable();
+            results[index] = violatesNotNull ? Words.fromError(ErrorCode.NOT_NULL_VIOLATION) : word;
+        }
+        boolean isChanged = false;
+        for (int index = 0; index < columns.length; index++) {
+            isChanged |= row[columns[index]] != results[index];
+            row[columns[index]] = results[index];
+        }
+        return isChanged;
+    }
+
+    private static Evaluator createEvaluator(Expression expression, ValuePool pool, long timestamp) {
+        return Evaluator.create(Expressions.bindNow(expression, timestamp), pool);
+    }
+}
