@@ -1,0 +1,76 @@
+package dev.lockstep.transport.tls;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/**
+ * A cluster's TLS files in one directory: the authority's certificate, and the certificate and key that nodes share.
+ *
+ * <p>A peer is accepted if the authority signed its certificate, whatever its host name. Any PEM files with these names
+ * will do, so an operator's own authority can issue them.
+ */
+public final class ClusterCertificates {
+    public static final String AUTHORITY_FILE = "ca.pem";
+    public static final String CERTIFICATE_FILE = "node.pem";
+    public static final String KEY_FILE = "node-key.pem";
+
+    private final File authority;
+    private final File certificate;
+    private final File key;
+
+    private ClusterCertificates(Path directory) {
+        this.authority = directory.resolve(AUTHORITY_FILE).toFile();
+        this.certificate = directory.resolve(CERTIFICATE_FILE).toFile();
+        this.key = directory.resolve(KEY_FILE).toFile();
+    }
+
+    /**
+     * Creates a new authority and a node certificate in {@code directory}, and never overwrites a file. {@code hosts} are
+     * the names and IP addresses by which clients reach the gateways; the loopback ones are always included.
+     */
+    public static ClusterCertificates create(Path directory, List<String> hosts) throws IOException {
+        CertificateGenerator.writeFiles(directory, hosts);
+        return load(directory);
+    }
+
+    public static ClusterCertificates load(Path directory) throws IOException {
+        for (String name : List.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)) {
+            if (!Files.isReadable(directory.resolve(name))) {
+                throw new NoSuchFileException(directory.resolve(name).toString(), null, "the TLS file is not readable");
+            }
+        }
+        return new ClusterCertificates(directory);
+    }
+
+    /** Returns a context for client ports, on which the client has no certificate. */
+    public SslContext createPublicServerContext() throws SSLException {
+        return SslContextBuilder.forServer(certificate, key).build();
+    }
+
+    /** Returns a context that accepts connections from other nodes only. */
+    public SslContext createPeerServerContext() throws SSLException {
+        return SslContextBuilder.forServer(certificate, key)
+                .trustManager(authority)
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols("TLSv1.3")
+                .build();
+    }
+
+    /** Returns a context that connects to other nodes only. */
+    public SslContext createPeerClientContext() throws SSLException {
+        return SslContextBuilder.forClient()
+                .keyManager(certificate, key)
+                .trustManager(authority)
+                .endpointIdentificationAlgorithm(null)
+                .protocols("TLSv1.3")
+                .build();
+    }
+}
