@@ -109,7 +109,6 @@ public enum ScalarFunction {
     AGE("age"),
     MAKE_DATE("make_date"),
     MAKE_TIMESTAMP("make_timestamp"),
-    MAKE_INTERVAL("make_interval"),
     JUSTIFY_HOURS("justify_hours"),
     JUSTIFY_DAYS("justify_days"),
     JUSTIFY_INTERVAL("justify_interval"),

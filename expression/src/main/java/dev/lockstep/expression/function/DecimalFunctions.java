@@ -25,9 +25,6 @@ public final class DecimalFunctions {
     private static final String BIGINT = "bigint -> bigint";
     private static final String NUMERIC = "numeric -> numeric";
 
-    /** PostgreSQL clamps the digit count of {@code round} and {@code trunc} to this magnitude. */
-    public static final int MAX_ROUNDING_DIGITS = 2_000;
-
     private DecimalFunctions() {}
 
     @SqlFunction(
@@ -132,7 +129,7 @@ public final class DecimalFunctions {
 
     @SqlFunction(value = ScalarFunction.ROUND, fallible = false)
     public static BigDecimal roundToDigits(BigDecimal value, int digitCount) {
-        return value.setScale(Math.clamp(digitCount, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS), RoundingMode.HALF_UP);
+        return value.setScale(clampScale(digitCount), RoundingMode.HALF_UP);
     }
 
     @SqlFunction(value = ScalarFunction.TRUNC, fallible = false)
@@ -142,7 +139,7 @@ public final class DecimalFunctions {
 
     @SqlFunction(value = ScalarFunction.TRUNC, fallible = false)
     public static BigDecimal truncateToDigits(BigDecimal value, int digitCount) {
-        return value.setScale(Math.clamp(digitCount, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS), RoundingMode.DOWN);
+        return value.setScale(clampScale(digitCount), RoundingMode.DOWN);
     }
 
     @SqlFunction(value = ScalarFunction.CEIL, fallible = false)
@@ -153,5 +150,9 @@ public final class DecimalFunctions {
     @SqlFunction(value = ScalarFunction.FLOOR, fallible = false)
     public static BigDecimal roundDown(BigDecimal value) {
         return value.setScale(0, RoundingMode.FLOOR);
+    }
+
+    private static int clampScale(int digitCount) {
+        return Math.clamp(digitCount, -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE);
     }
 }

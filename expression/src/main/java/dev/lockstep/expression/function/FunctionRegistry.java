@@ -20,7 +20,13 @@ public final class FunctionRegistry {
             DecimalFunctions.class,
             DoubleFunctions.class,
             TemporalArithmetic.class,
-            TemporalFieldFunctions.class);
+            TemporalFieldFunctions.class,
+            TemporalConstructors.class,
+            InexactDecimalFunctions.class,
+            StringFunctions.class,
+            PatternFunctions.class,
+            DateTimeTemplate.class,
+            NumberTemplate.class);
 
     private FunctionRegistry() {}
 

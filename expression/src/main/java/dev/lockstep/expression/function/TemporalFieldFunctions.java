@@ -28,7 +28,7 @@ public final class TemporalFieldFunctions {
             value = ScalarFunction.DATE_TRUNC,
             types = {"text, timestamp -> timestamp", "text, timestamptz -> timestamptz"})
     public static long truncateTimestamp(String unitName, long timestamp) {
-        TemporalField unit = TemporalField.getByName(unitName);
+        TemporalField unit = TemporalField.getUnitByName(unitName);
         if (unit.getFixedLengthMicros() > 0) {
             return floorToMultiple(timestamp, unit.getFixedLengthMicros());
         }
@@ -51,14 +51,14 @@ public final class TemporalFieldFunctions {
         ZoneId zone = TimeZones.getZone(zoneName);
         long local = TimeZones.toLocal(timestamp, zone);
         long truncated = truncateTimestamp(unitName, local);
-        long unitMicros = TemporalField.getByName(unitName).getFixedLengthMicros();
+        long unitMicros = TemporalField.getUnitByName(unitName).getFixedLengthMicros();
         boolean keepsOffset = unitMicros > 0 && unitMicros < DateTimes.MICROS_PER_DAY;
         return keepsOffset ? timestamp - (local - truncated) : TimeZones.toUtc(truncated, zone);
     }
 
     @SqlFunction(ScalarFunction.DATE_TRUNC)
     public static Interval truncateInterval(String unitName, Interval interval) {
-        TemporalField unit = TemporalField.getByName(unitName);
+        TemporalField unit = TemporalField.getUnitByName(unitName);
         if (unit.getLengthMonths() > 0) {
             return new Interval(interval.months() - interval.months() % unit.getLengthMonths(), 0, 0);
         }

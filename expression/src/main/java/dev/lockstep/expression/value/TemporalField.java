@@ -43,9 +43,16 @@ public enum TemporalField {
     }
 
     public static TemporalField getByName(String name) {
-        return findByName(name)
-                .orElseThrow(() -> new LockstepException(
-                        ErrorCode.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized".formatted(name)));
+        return findByName(name).orElseThrow(() -> createUnknownError(name));
+    }
+
+    /** Like {@link #getByName}, but only for the fields that are units of time. */
+    public static TemporalField getUnitByName(String name) {
+        TemporalField field = getByName(name);
+        if (field.compareTo(MILLENNIUM) > 0) {
+            throw createUnknownError(name);
+        }
+        return field;
     }
 
     /** Returns the constant length of this unit in UTC, or 0 for weeks, calendar units and other fields. */
@@ -79,6 +86,10 @@ public enum TemporalField {
         return new LockstepException(
                 ErrorCode.FEATURE_NOT_SUPPORTED,
                 "unit \"%s\" not supported for type %s".formatted(Ascii.toLowerCase(name()), typeName));
+    }
+
+    private static LockstepException createUnknownError(String name) {
+        return LockstepException.format(ErrorCode.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized", name);
     }
 
     private static Map<String, TemporalField> indexByName() {
