@@ -8,10 +8,17 @@ import java.util.List;
  * which only the last is complete. Over all events of a timestamp, the parts of each view are adjacent.
  *
  * @param isComplete whether this event ends the timestamp, which is then the subscriber's cursor
+ * @param isResumable false while a view has been in error ever since the snapshot. The subscriber lacks that view's
+ *     rows, which a cursor cannot express, so after a disconnection it must start again from a snapshot
  * @param errors the views that are in error and whose changes are withheld; empty unless the event is complete
  */
 public record FeedEvent(
-        long timestamp, boolean isSnapshot, boolean isComplete, List<Part> parts, List<ViewError> errors) {
+        long timestamp,
+        boolean isSnapshot,
+        boolean isComplete,
+        boolean isResumable,
+        List<Part> parts,
+        List<ViewError> errors) {
 
     /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */
     public record Part(int viewIndex, int rowCount, byte[] bytes) {}
