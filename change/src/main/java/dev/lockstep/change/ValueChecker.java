@@ -1,5 +1,6 @@
 package dev.lockstep.change;
 
+import dev.lockstep.expression.value.FixedPoint;
 import com.google.common.base.Ascii;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.Column;
@@ -19,13 +20,12 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Checks that a word is the canonical encoding of a value that one column can hold. */
-public final class ValueChecker {
+final class ValueChecker {
     /** The longest text value, in UTF-8 bytes. */
-    public static final int MAX_TEXT_BYTES = 4 << 20;
+    private static final int MAX_TEXT_BYTES = 4 << 20;
 
     private static final int MAX_NUMERIC_DIGITS = 1000;
     private static final int MAX_NUMERIC_BYTES = 512;
-    private static final int MAX_LONG_DIGITS = 18;
     private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
     private static final long MIN_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long MAX_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
@@ -41,7 +41,7 @@ public final class ValueChecker {
 
     private final long maxWord;
 
-    public ValueChecker(TableDefinition table, int columnIndex) {
+    ValueChecker(TableDefinition table, int columnIndex) {
         tableName = table.name();
         column = table.columns().get(columnIndex);
         type = column.type();
@@ -51,19 +51,8 @@ public final class ValueChecker {
     }
 
     /** Returns whether {@code word} is valid by its range alone, which is the fast path for numbers and dates. */
-    public boolean isInRange(long word) {
+    boolean isInRange(long word) {
         return word >= minWord && word <= maxWord;
-    }
-
-    /** Returns whether a fixed-point word that is neither NULL nor an error fits the column. */
-    public boolean fitsFixedPoint(long word, ValuePool pool) {
-        if (type.kind() == TypeKind.NUMERIC) {
-            int precision = type.precision() == DataType.UNSPECIFIED ? MAX_NUMERIC_DIGITS : type.precision();
-            return new BigDecimal(IntegerWords.toBigInteger(word, pool)).precision() <= precision;
-        }
-        return isInRange(word)
-                || (type.kind() == TypeKind.BIGINT
-                        && IntegerWords.toBigInteger(word, pool).bitLength() < Long.SIZE);
     }
 
     static void checkAddable(TableDefinition table, int columnIndex) {
@@ -131,7 +120,7 @@ public final class ValueChecker {
         }
         Object value = decodeCanonical(word, pool);
         boolean isOutOfRange = type.isFixedPoint()
-                ? !fitsFixedPoint(word, pool)
+                ? Words.isError(FixedPoint.checkRange(word, type, pool))
                 : value instanceof BigDecimal decimal
                         && (decimal.scale() > MAX_NUMERIC_DIGITS || decimal.precision() > MAX_NUMERIC_DIGITS);
         if (isOutOfRange) {
@@ -169,8 +158,8 @@ public final class ValueChecker {
             case INTEGER -> Integer.MAX_VALUE;
             case BIGINT, INTERVAL -> Long.MAX_VALUE;
             case NUMERIC ->
-                type.precision() == DataType.UNSPECIFIED || type.precision() > MAX_LONG_DIGITS
-                        ? LongMath.pow(10, MAX_LONG_DIGITS)
+                type.precision() == DataType.UNSPECIFIED || type.precision() > FixedPoint.MAX_LONG_DIGITS
+                        ? LongMath.pow(10, FixedPoint.MAX_LONG_DIGITS)
                         : LongMath.pow(10, type.precision()) - 1;
             case DOUBLE -> Words.fromDouble(Double.POSITIVE_INFINITY);
             case DATE -> MAX_DAY;

@@ -202,7 +202,7 @@ final class KeyedChangeApplier {
     private ColumnAdder getAdder(int column) {
         ColumnAdder adder = adderByColumn[column];
         if (adder == null) {
-            adder = new ColumnAdder(definition, column, table.getPool());
+            adder = new ColumnAdder(definition.columns().get(column).type(), table.getPool());
             adderByColumn[column] = adder;
         }
         return adder;

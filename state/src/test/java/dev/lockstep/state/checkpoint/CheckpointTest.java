@@ -1,0 +1,251 @@
+package dev.lockstep.state.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.Chunk;
+import dev.lockstep.state.ChunkLog;
+import dev.lockstep.state.Partitioning;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.TableModel;
+import dev.lockstep.state.memory.MemoryBudget;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckpointTest {
+    private static final ShardRange WHOLE = new ShardRange(0, 1);
+    private static final int GROUP_COUNT = 3000;
+
+    private final List<byte[]> blobs = new ArrayList<>();
+    private final List<StateStore> stores = new ArrayList<>();
+    private final TableModel model = new TableModel();
+
+    @AfterEach
+    void closeStores() {
+        stores.forEach(StateStore::close);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void restoresEachCheckpointOfAlternatingReplicasThatKeepChanging(int seed) {
+        Random random = new Random(seed);
+        List<StateStore> replicas = new ArrayList<>(List.of(createStore(), createStore()));
+        runStep(replicas, random, 10_000);
+        CheckpointManifest base = null;
+        for (int round = 0; round < 22; round++) {
+            runStep(replicas, random, random.nextInt(500));
+            int writerIndex = random.nextInt(2);
+            Map<List<Long>, List<Long>> expectedRows = model.copyRows();
+            List<Long> expectedChunks = readChunks(replicas.getFirst());
+            replicas.get(1 - writerIndex).markCheckpoint();
+            CheckpointWriter writer = new CheckpointWriter(replicas.get(writerIndex), WHOLE, base, new byte[] {7});
+            if (random.nextInt(8) == 0) {
+                writer.writeSlice();
+                writer.close();
+                continue;
+            }
+            base = complete(writer, () -> runStep(replicas, random, 100));
+            StateStore restored = restore(WHOLE, List.of(base));
+
+            assertThat(readRows(restored)).isEqualTo(expectedRows);
+            assertThat(readChunks(restored)).isEqualTo(expectedChunks);
+            assertThat(base.metadata()).containsExactly(7);
+        }
+        assertThat(readRows(replicas.getLast())).isEqualTo(model.copyRows());
+    }
+
+    @Test
+    void extendsTheChainAfterARestoreAndBoundsItsLength() {
+        Random random = new Random(1);
+        StateStore store = createStore();
+        runStep(List.of(store), random, 20_000);
+        CheckpointManifest manifest = writeCheckpoint(store, WHOLE, null);
+        int fullBytes = manifest.rowParts().getFirst().sizeBytes();
+        List<Integer> partCounts = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            store = restore(WHOLE, List.of(manifest));
+            runStep(List.of(store), random, 20);
+            manifest = writeCheckpoint(store, WHOLE, manifest);
+            partCounts.add(manifest.rowParts().size());
+        }
+
+        assertThat(partCounts).startsWith(2, 3).contains(1).allMatch(count -> count <= 16);
+        assertThat(manifest.rowParts().getLast().sizeBytes()).isLessThan(fullBytes / 20);
+        assertThat(readRows(restore(WHOLE, List.of(manifest)))).isEqualTo(model.copyRows());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,3", "3,1", "2,5", "4,3"})
+    void restoresIntoAnotherShardCount(int oldCount, int newCount) {
+        StateStore whole = createStore();
+        runStep(List.of(whole), new Random(1), 5000);
+        whole.openTable("replicated", TableLayout.of(1, 0).withPartitioning(Partitioning.REPLICATED))
+                .findOrInsert(new long[] {1});
+        List<CheckpointManifest> first = List.of(writeCheckpoint(whole, WHOLE, null));
+        List<CheckpointManifest> manifests = new ArrayList<>();
+        for (int index = 0; index < oldCount; index++) {
+            StateStore shard = restore(new ShardRange(index, oldCount), first);
+            RowTable counters = shard.openTable("local", TableLayout.of(0, 1).withPartitioning(Partitioning.LOCAL));
+            counters.set(counters.findOrInsert(new long[0]), 0, 10);
+            manifests.add(writeCheckpoint(shard, new ShardRange(index, oldCount), null));
+        }
+
+        Map<List<Long>, List<Long>> rows = new HashMap<>();
+        List<Long> chunks = new ArrayList<>();
+        long counterSum = 0;
+        for (int index = 0; index < newCount; index++) {
+            ShardRange range = new ShardRange(index, newCount);
+            StateStore shard = restore(range, manifests);
+            ValuePool pool = shard.getPool();
+            assertThat(readRows(shard).keySet())
+                    .allMatch(key ->
+                            range.contains(Hashing.combine(Hashing.SEED, pool.hash(TableModel.toWords(key, pool)[0]))));
+            assertThat(shard.findTable("replicated").getRowCount()).isOne();
+            rows.putAll(readRows(shard));
+            chunks.addAll(readChunks(shard));
+            RowTable counters = shard.findTable("local");
+            counterSum += counters.get(counters.findOrInsert(new long[0]), 0);
+        }
+
+        assertThat(rows).isEqualTo(model.copyRows());
+        assertThat(chunks).containsExactlyInAnyOrderElementsOf(readChunks(whole));
+        assertThat(counterSum).isEqualTo(10L * oldCount);
+    }
+
+    @Test
+    void writesUnchangedChunksOnceAndForgetsRemovedOnes() {
+        StateStore store = createStore();
+        ChunkLog log = store.openLog("log");
+        store.beginStep(1);
+        IntStream.range(0, 40).forEach(index -> log.append(new Chunk(1, index, new byte[1 << 18])));
+        CheckpointManifest first = writeCheckpoint(store, WHOLE, null);
+        int blobCount = blobs.size();
+        store.beginStep(2);
+        LongStream.range(0, 9).forEach(sequence -> log.replace(sequence, Chunk.EMPTY));
+
+        CheckpointManifest second = writeCheckpoint(store, WHOLE, first);
+
+        assertThat(blobs).hasSize(blobCount + 1);
+        assertThat(second.getParts()).hasSize(first.getParts().size() - 2);
+        assertThat(restore(WHOLE, List.of(second)).openLog("log").getRowCount()).isEqualTo(31);
+    }
+
+    @Test
+    void forgetsTheRowsOfATableThatWasDroppedAndCreatedAgain() {
+        StateStore store = createStore();
+        store.beginStep(1);
+        store.openTable("t", TableLayout.of(1, 0)).findOrInsert(new long[] {1});
+        CheckpointManifest first =
+                complete(new CheckpointWriter(store, WHOLE, null, new byte[0]), () -> store.dropTable("t"));
+        store.beginStep(2);
+        store.openTable("t", TableLayout.of(1, 0)).findOrInsert(new long[] {2});
+        CheckpointManifest second = writeCheckpoint(store, WHOLE, first);
+
+        assertThat(restore(WHOLE, List.of(first)).findTable("t").get(0, 0)).isEqualTo(1);
+        assertThat(restore(WHOLE, List.of(second)).findTable("t").getRowCount()).isOne();
+    }
+
+    @Test
+    void rejectsCorruptPartsAndManifestsAndMissingShards() {
+        StateStore store = createStore();
+        runStep(List.of(store), new Random(1), 100);
+        CheckpointManifest manifest = writeCheckpoint(store, new ShardRange(0, 2), null);
+        byte[] manifestBytes = manifest.encode();
+        manifestBytes[5] ^= 1;
+        blobs.getFirst()[5] ^= 1;
+
+        assertThatThrownBy(() -> CheckpointManifest.decode(manifestBytes)).matches(CheckpointTest::isCorruption);
+        assertThatThrownBy(() -> restore(manifest.range(), List.of(manifest))).matches(CheckpointTest::isCorruption);
+        assertThatThrownBy(() -> restore(WHOLE, List.of(manifest))).hasMessageContaining("needs the manifests");
+    }
+
+    private static boolean isCorruption(Throwable failure) {
+        return failure instanceof LockstepException error && error.getCode() == ErrorCode.DATA_CORRUPTED;
+    }
+
+    private StateStore createStore() {
+        stores.add(new StateStore(new ValuePool(), MemoryBudget.createUnlimited()));
+        return stores.getLast();
+    }
+
+    /** Changes rows, appends chunks and replaces or removes one, alike on all replicas. */
+    private void runStep(List<StateStore> replicas, Random random, int changeCount) {
+        double removalProbability = random.nextDouble(0.6);
+        List<TableModel.Change> changes = IntStream.range(0, changeCount)
+                .mapToObj(_ -> model.generateChange(random, GROUP_COUNT, removalProbability))
+                .toList();
+        long chunkSeed = random.nextLong();
+        for (StateStore store : replicas) {
+            store.beginStep(store.getTimestamp() + 20_000);
+            RowTable table = store.openTable("t", TableModel.LAYOUT);
+            changes.forEach(change -> change.applyTo(table, store.getPool()));
+            changeChunks(store.openLog("log"), new Random(chunkSeed), 1 + changeCount / 200);
+            store.getPool().sweep();
+        }
+    }
+
+    private static void changeChunks(ChunkLog log, Random random, int appendCount) {
+        for (int index = 0; index < appendCount; index++) {
+            log.append(new Chunk(1, random.nextLong(), new byte[random.nextInt(100_000)]));
+        }
+        long sequence = random.nextLong(log.getSequenceLimit());
+        if (log.getRowCount(sequence) > 0) {
+            log.replace(sequence, random.nextBoolean() ? Chunk.EMPTY : new Chunk(2, random.nextLong(), new byte[3]));
+        }
+    }
+
+    private static List<Long> readChunks(StateStore store) {
+        ChunkLog log = store.openLog("log");
+        return LongStream.range(0, log.getSequenceLimit())
+                .mapToObj(sequence -> log.read(sequence, store.getTimestamp()))
+                .filter(chunk -> !chunk.isEmpty())
+                .map(chunk -> chunk.sortKey() + chunk.bytes().length + chunk.rowCount())
+                .toList();
+    }
+
+    private static Map<List<Long>, List<Long>> readRows(StateStore store) {
+        return TableModel.readAll(store.openTable("t", TableModel.LAYOUT), store.getPool());
+    }
+
+    private CheckpointManifest writeCheckpoint(StateStore store, ShardRange range, CheckpointManifest base) {
+        return complete(new CheckpointWriter(store, range, base, new byte[0]), () -> {});
+    }
+
+    private CheckpointManifest complete(CheckpointWriter writer, Runnable beforeEachSlice) {
+        List<byte[]> locators = new ArrayList<>();
+        while (!writer.isComplete()) {
+            beforeEachSlice.run();
+            for (byte[] part : writer.writeSlice()) {
+                locators.add(Ints.toByteArray(blobs.size()));
+                blobs.add(part);
+            }
+        }
+        return CheckpointManifest.decode(writer.finish(locators).encode());
+    }
+
+    private StateStore restore(ShardRange range, List<CheckpointManifest> manifests) {
+        StateStore store = createStore();
+        CheckpointRestorer restorer = new CheckpointRestorer(store, range, manifests);
+        restorer.getParts().forEach(part -> restorer.acceptPart(blobs.get(Ints.fromByteArray(part.locator()))));
+        assertThat(restorer.isComplete()).isTrue();
+        store.getPool().sweep();
+        return store;
+    }
+}
