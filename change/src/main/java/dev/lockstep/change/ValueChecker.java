@@ -1,12 +1,10 @@
 package dev.lockstep.change;
 
-import dev.lockstep.expression.value.FixedPoint;
 import com.google.common.base.Ascii;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.IntegerWords;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
@@ -14,6 +12,7 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Objects;

@@ -55,7 +55,8 @@ class SegmentValidatorTest {
         ChangeShape shape = ChangeShape.forUpdate(TABLE, List.of(column), List.of());
         draft.putValue(Role.KEY, 1, 1).appendDelete();
         builder.commitTransaction();
-        builder.addChange(shape, 1, Values.toWord(value, TABLE.columns().get(column).type(), builder.getPool()));
+        builder.addChange(
+                shape, 1, Values.toWord(value, TABLE.columns().get(column).type(), builder.getPool()));
         builder.commitTransaction();
         builder.addChange(ChangeShape.forDelete(TABLE), Words.NULL);
         builder.commitTransaction();
@@ -110,7 +111,8 @@ class SegmentValidatorTest {
             byte[] bytes = buildRandomSegment(random, 1 + random.nextInt(index % 10 == 0 ? 40 : 4))
                     .getBytes();
             for (int count = 1 + random.nextInt(3); count > 0; count--) {
-                bytes[random.nextInt(bytes.length)] = (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(12));
+                bytes[random.nextInt(bytes.length)] =
+                        (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(12));
             }
             ChangeSegment segment =
                     ChangeSegment.wrap(random.nextInt(20) == 0 ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);

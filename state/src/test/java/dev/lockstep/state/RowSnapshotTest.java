@@ -38,7 +38,8 @@ class RowSnapshotTest {
                 List<Long> key = List.of((long) random.nextInt(groupCount), (long) random.nextInt(6));
                 assertThat(lookUp(timestamp, key)).isEqualTo(Maps.filterKeys(rows, key::equals));
                 assertThat(lookUp(timestamp, key.subList(0, 1)))
-                        .isEqualTo(Maps.filterKeys(rows, other -> other.getFirst().equals(key.getFirst())));
+                        .isEqualTo(
+                                Maps.filterKeys(rows, other -> other.getFirst().equals(key.getFirst())));
             });
         }
     }

@@ -1,17 +1,13 @@
 package dev.lockstep.dataflow.table;
 
-import dev.lockstep.expression.value.FixedPoint;
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.IntegerWords;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.evaluation.Evaluator;
-import java.math.BigInteger;
+import dev.lockstep.expression.value.FixedPoint;
 import org.jspecify.annotations.Nullable;
 
 /** Adds amounts to the cells of one column. A sum that does not fit is an error; NULL and errors absorb any amount. */
@@ -28,7 +24,8 @@ final class ColumnAdder {
         this.evaluator = type.isFixedPoint()
                 ? null
                 : Evaluator.create(
-                        Calls.bind(ScalarFunction.ADD, new ColumnReference(0, type), new ColumnReference(1, type)), pool);
+                        Calls.bind(ScalarFunction.ADD, new ColumnReference(0, type), new ColumnReference(1, type)),
+                        pool);
     }
 
     long add(long cell, long amount) {

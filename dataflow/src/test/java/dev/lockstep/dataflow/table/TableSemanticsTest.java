@@ -1,0 +1,134 @@
+package dev.lockstep.dataflow.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.RowRule;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.TableRetention;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableSemanticsTest {
+    private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+
+    @AutoClose
+    private final TableCluster cluster = new TableCluster(3);
+
+    private TableDefinition table;
+    private ChangeDraft draft;
+
+    @Test
+    void makesAnOverflowingAddAnErrorUntilTheRowIsReplaced() {
+        createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, true), true);
+        insert(1, Long.MAX_VALUE);
+        insert(2, Long.MIN_VALUE + 1);
+        insert(3, null);
+        LongStream.of(1, 2, 3).forEach(id -> add(id, id == 1 ? 1 : -1));
+        add(1, -1);
+        commitStep(1);
+        assertThat(cluster.scan(table))
+                .containsExactlyInAnyOrder(
+                        List.of(1L, ErrorCode.NUMERIC_OUT_OF_RANGE),
+                        List.of(2L, Long.MIN_VALUE),
+                        Arrays.asList(3L, null));
+
+        insert(1, 5);
+        commitStep(2);
+        assertThat(cluster.getIntegral(table)).contains(List.of(1L, 5L)).hasSize(3);
+    }
+
+    @Test
+    void reportsUpdatesOfAbsentKeysAtTheirTimestamp() {
+        createTable(DataType.TEXT, new Column("value", DataType.numeric(6, 2), true), true);
+        add("x", new BigDecimal("-5"));
+        draft.putValue(Role.KEY, 0, "y").appendDelete();
+        commitStep(42);
+
+        assertThat(cluster.getIntegral(TableDefinition.MISSED_UPDATES))
+                .containsExactly(List.of(42L, "t", "id = x", "value += -5.00"));
+        assertThat(cluster.scan(table)).isEmpty();
+    }
+
+    @Test
+    void treatsEqualNumericsAsOneKey() {
+        createTable(DataType.NUMERIC, new Column("value", DataType.DOUBLE, true), true);
+        insert(new BigDecimal("1.50"), 1.0);
+        add(new BigDecimal("1.5000"), 0.5);
+        commitStep(1);
+
+        assertThat(cluster.scan(table)).containsExactly(List.of(new BigDecimal("1.5"), 1.5));
+    }
+
+    @Test
+    void storesAnErrorForNullAssignedToANotNullColumn() {
+        createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, false), false);
+        insert(1, 1);
+        RowRule.Assignment assignment = new RowRule.Assignment(1, new Expression.Literal(null, DataType.BIGINT));
+        builder.addChange(ChangeShape.forUpdateWhere(table, new RowRule(List.of(assignment), Expressions.TRUE)));
+        commitStep(1);
+
+        assertThat(cluster.scan(table)).containsExactly(List.of(1L, ErrorCode.NOT_NULL_VIOLATION));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deletesRowsExactlyWhenTheyExpire(boolean isKeyed) {
+        createTable(DataType.BIGINT, new Column("value", DataType.TIMESTAMPTZ, true), isKeyed);
+        LongStream.range(0, 1500).forEach(id -> insert(id, Instant.ofEpochMilli(id * 7 % 1500)));
+        commitStep(1);
+        cluster.setTables(CatalogTable.of(table).withRetention(new TableRetention(1, Duration.ofMillis(100))));
+        LongStream.range(1500, 3000).forEach(id -> insert(id, Instant.ofEpochMilli(id)));
+        insert(-1, null);
+        for (long timestamp = 99; timestamp < 3100; timestamp += 250) {
+            commitStep(timestamp);
+            assertThat(cluster.scan(table)).hasSize((int) (3100 - timestamp)).isEqualTo(cluster.getIntegral(table));
+        }
+
+        insert(-2, Instant.ofEpochMilli(9_000));
+        commitStep(4_000);
+        RowRule.Assignment assignment = new RowRule.Assignment(1, new Expression.Now());
+        builder.addChange(ChangeShape.forUpdateWhere(table, new RowRule(List.of(assignment), Expressions.TRUE)));
+        commitStep(5_000);
+        commitStep(5_099);
+        assertThat(cluster.scan(table)).hasSize(2);
+        commitStep(5_100);
+        assertThat(cluster.scan(table)).isEmpty();
+    }
+
+    private void createTable(DataType keyType, Column value, boolean isKeyed) {
+        table = new TableDefinition(
+                1, "t", List.of(new Column("id", keyType, false), value), isKeyed ? List.of(0) : List.of());
+        draft = new ChangeDraft(table, builder);
+        cluster.setTables(CatalogTable.of(table));
+    }
+
+    private void insert(Object id, Object value) {
+        draft.putValue(Role.VALUE, 0, id).putValue(Role.VALUE, 1, value).appendInsert();
+    }
+
+    private void add(Object id, Object amount) {
+        draft.putValue(Role.KEY, 0, id).putValue(Role.ADDEND, 1, amount).appendUpdate();
+    }
+
+    private void commitStep(long timestamp) {
+        cluster.runStep(timestamp, 0, builder.buildChunk());
+    }
+}
