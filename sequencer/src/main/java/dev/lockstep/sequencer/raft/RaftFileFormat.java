@@ -27,8 +27,8 @@ final class RaftFileFormat {
 
     record Header(int formatVersion) implements Frame {}
 
-    /** Replaces the earlier metadata frames. */
-    record Metadata(Roster roster, int term, @Nullable Member vote) implements Frame {}
+    /** Replaces the earlier metadata frames. A member {@code isRebuilding} from an empty disk until it has caught up. */
+    record Metadata(Roster roster, int term, @Nullable Member vote, boolean isRebuilding) implements Frame {}
 
     record Entry(long index, int term, byte[] command) implements Frame {}
 

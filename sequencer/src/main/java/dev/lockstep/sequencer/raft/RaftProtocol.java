@@ -40,7 +40,7 @@ final class RaftProtocol {
 
     record Ballot(boolean isPreVote, boolean isGranted) implements Body {}
 
-    /** A member's durable state. It is {@code isRebuilding} from a start with an empty disk until it has caught up. */
+    /** A member's durable state. */
     record ProbeResponse(Roster roster, int term, LogPosition position, boolean isRebuilding) {}
 
     static final MessageType<Envelope> ENVELOPE = MessageType.of(250, Lane.LIVE, Envelope.class);

@@ -19,6 +19,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.report.RaftNodeReport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The group's size is fixed. A replacement is the same member with an empty disk at a new address.
  */
 public final class RaftReplica {
+    private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(100);
+
     private record Admitted(Admission admission, RaftNodeImpl node, RaftModels models, RaftPeers peers) {}
 
     private final Messenger messenger;
@@ -39,8 +42,8 @@ public final class RaftReplica {
     private final MemberSamples samples;
     private final StateMachineAdapter machine;
     private final Runnable onLeadershipChange;
-    private final boolean startedEmpty;
     private @Nullable Admitted admitted;
+    private boolean isCaughtUp;
 
     private RaftReplica(
             Messenger messenger,
@@ -55,7 +58,7 @@ public final class RaftReplica {
         this.samples = new MemberSamples(environment.getClock(), storage);
         this.onLeadershipChange = () -> environment.getScheduler().execute(leadershipListener);
         this.machine = new StateMachineAdapter(environment, machine, onLeadershipChange);
-        this.startedEmpty = storage.getLastPosition().equals(LogPosition.EMPTY);
+
         messenger.register(RaftProtocol.PROBE, (_, roster) -> answerProbe(roster));
         messenger.register(RaftProtocol.ENVELOPE, this::receiveEnvelope);
     }
@@ -87,7 +90,7 @@ public final class RaftReplica {
 
     /** Returns whether this member has passed the restart gate and holds everything that the others had at its start. */
     public boolean isCaughtUp() {
-        return admitted != null && !storage.getLastPosition().isBelow(admitted.admission.floor());
+        return isCaughtUp;
     }
 
     public List<Address> getMembers() {
@@ -129,6 +132,16 @@ public final class RaftReplica {
                 .build();
         admitted = new Admitted(admission, (RaftNodeImpl) node, models, peers);
         environment.whenComplete(node.start(), _ -> {}, environment::halt);
+        waitUntilCaughtUp(admission.floor());
+    }
+
+    private void waitUntilCaughtUp(LogPosition floor) {
+        if (storage.getLastPosition().isBelow(floor)) {
+            environment.getScheduler().schedule(CATCH_UP_POLL_INTERVAL, () -> waitUntilCaughtUp(floor));
+        } else {
+            storage.finishRebuilding();
+            storage.runWhenIdle(() -> isCaughtUp = true);
+        }
     }
 
     private void handleReport(RaftNodeReport report) {
@@ -144,7 +157,7 @@ public final class RaftReplica {
                 storage.getMetadata().roster(),
                 storage.getMetadata().term(),
                 storage.getLastPosition(),
-                startedEmpty && !isCaughtUp());
+                storage.getMetadata().isRebuilding());
         CompletableFuture<ProbeResponse> result = new CompletableFuture<>();
         storage.runWhenDurable(() -> result.complete(response));
         return result;

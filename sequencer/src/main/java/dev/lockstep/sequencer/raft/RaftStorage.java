@@ -47,7 +47,7 @@ final class RaftStorage {
     private final List<Frame> unwrittenFrames = new ArrayList<>();
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private final Deque<Runnable> idleActions = new ArrayDeque<>();
-    private Metadata metadata = new Metadata(Roster.EMPTY, 0, null);
+    private Metadata metadata = new Metadata(Roster.EMPTY, 0, null, true);
     private @Nullable Snapshot snapshot;
     private long changeCount;
     private long durableChangeCount;
@@ -99,12 +99,17 @@ final class RaftStorage {
     }
 
     void saveRoster(Roster roster) {
-        metadata = new Metadata(roster, metadata.term(), metadata.vote());
+        metadata = new Metadata(roster, metadata.term(), metadata.vote(), metadata.isRebuilding());
         appendFrame(metadata);
     }
 
     void saveTerm(int term, @Nullable Member vote) {
-        metadata = new Metadata(metadata.roster(), term, vote);
+        metadata = new Metadata(metadata.roster(), term, vote, metadata.isRebuilding());
+        appendFrame(metadata);
+    }
+
+    void finishRebuilding() {
+        metadata = new Metadata(metadata.roster(), metadata.term(), metadata.vote(), false);
         appendFrame(metadata);
     }
 

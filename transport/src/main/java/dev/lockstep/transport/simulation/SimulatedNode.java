@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine: an address, a disk and a wall clock, which outlive the processes that run on it. */
 public final class SimulatedNode {
-    /** 2027-01-01T00:00:00Z. */
-    private static final long INITIAL_WALL_MILLIS = 1_798_761_600_000L;
 
     private final Simulation simulation;
     private final Address address;
@@ -19,7 +17,7 @@ public final class SimulatedNode {
     private final SplittableRandom random;
     private final SimulatedDisk disk;
     private @Nullable SimulatedEnvironment process;
-    private long wallOffsetMillis = INITIAL_WALL_MILLIS;
+    private long wallOffsetMillis;
     private Duration computeDelay = Duration.ofNanos(100_000);
 
     SimulatedNode(
@@ -93,7 +91,7 @@ public final class SimulatedNode {
     }
 
     long getWallMillis() {
-        return wallOffsetMillis + simulation.getNanos() / 1_000_000;
+        return wallOffsetMillis + simulation.getWallMillis();
     }
 
     @Nullable

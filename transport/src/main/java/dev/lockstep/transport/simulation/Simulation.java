@@ -24,6 +24,9 @@ public final class Simulation {
         }
     }
 
+    /** 2027-01-01T00:00:00Z. */
+    private static final long INITIAL_WALL_MILLIS = 1_798_761_600_000L;
+
     private final long seed;
     private final SplittableRandom random;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -63,6 +66,11 @@ public final class Simulation {
     /** Returns the true time since the start of the simulation. */
     public long getNanos() {
         return nowNanos;
+    }
+
+    /** Returns the time that a correct wall clock shows. */
+    public long getWallMillis() {
+        return INITIAL_WALL_MILLIS + nowNanos / 1_000_000;
     }
 
     /** Runs {@code action}, which belongs to no node, after {@code delay}. */

@@ -1,0 +1,180 @@
+package dev.lockstep.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.log.node.LogNode;
+import dev.lockstep.sequencer.LogService;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real sequencers and log nodes on simulated machines, to which a scenario adds its workers and gateways. */
+public final class SimulatedCluster implements AutoCloseable {
+    /**
+     * The size of the cluster and the settings that a simulation shortens, so that seconds of it cover snapshots,
+     * garbage collection and the replacement of log nodes.
+     */
+    public record Settings(
+            int sequencerCount,
+            int logNodeCount,
+            Duration timestampInterval,
+            Duration retention,
+            int snapshotEntryCount) {}
+
+    private static final int PORT = 7_000;
+    private static final Duration LOG_NODE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Simulation simulation;
+    private final Settings settings;
+    private final EnvironmentDecorator decorator;
+    private final BiConsumer<NodeProcess, SequencerNode> sequencerListener;
+    private final Map<NodeRole, List<SimulatedNode>> nodesByRole = new EnumMap<>(NodeRole.class);
+    private final Map<NodeRole, Consumer<NodeProcess>> startersByRole = new EnumMap<>(NodeRole.class);
+    private final Map<Address, SequencerNode> sequencers = new HashMap<>();
+    private final Map<Address, LogNode> logNodes = new HashMap<>();
+    private final Map<Address, Address> replacedSequencers = new HashMap<>();
+    private final Map<NodeRole, Integer> createdCounts = new EnumMap<>(NodeRole.class);
+    private List<Address> sequencerAddresses;
+
+    /** {@code sequencerListener} adds a scenario's own components to each sequencer process. */
+    public SimulatedCluster(
+            Simulation simulation,
+            Settings settings,
+            EnvironmentDecorator decorator,
+            BiConsumer<NodeProcess, SequencerNode> sequencerListener) {
+        this.simulation = simulation;
+        this.settings = settings;
+        this.decorator = decorator;
+        this.sequencerListener = sequencerListener;
+        this.sequencerAddresses = IntStream.range(0, settings.sequencerCount())
+                .mapToObj(index -> createAddress(NodeRole.SEQUENCER, index))
+                .toList();
+        addNodes(NodeRole.SEQUENCER, settings.sequencerCount(), this::startSequencer);
+        addNodes(NodeRole.LOG, settings.logNodeCount(), this::startLogNode);
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    /** Adds {@code count} machines of {@code role}; {@code starter} builds their processes at every start. */
+    public void addNodes(NodeRole role, int count, Consumer<NodeProcess> starter) {
+        startersByRole.put(role, starter);
+        IntStream.range(0, count).forEach(_ -> addNode(role));
+    }
+
+    /** Returns the machines of {@code role} that have not been replaced. */
+    public List<SimulatedNode> getNodes(NodeRole role) {
+        return List.copyOf(nodesByRole.getOrDefault(role, List.of()));
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return nodesByRole.values().stream().flatMap(List::stream).toList();
+    }
+
+    public NodeRole getRole(SimulatedNode node) {
+        return Stream.of(NodeRole.values())
+                .filter(role -> getNodes(role).contains(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the components of the running sequencers. */
+    public List<SequencerNode> getSequencers() {
+        return getComponents(NodeRole.SEQUENCER, sequencers);
+    }
+
+    /** Returns the components of the running log nodes. */
+    public List<LogNode> getLogNodes() {
+        return getComponents(NodeRole.LOG, logNodes);
+    }
+
+    /** Returns a machine whose sequencer believes that it leads. */
+    public Optional<SimulatedNode> findLeader() {
+        return getNodes(NodeRole.SEQUENCER).stream()
+                .filter(node -> node.isRunning()
+                        && requireNonNull(sequencers.get(node.getAddress())).isLeader())
+                .findFirst();
+    }
+
+    /** Destroys {@code node} and starts a new machine of its role, at a new address and with an empty disk. */
+    public SimulatedNode replaceNode(SimulatedNode node) {
+        NodeRole role = getRole(node);
+        node.kill();
+        requireNonNull(nodesByRole.get(role)).remove(node);
+        if (role == NodeRole.SEQUENCER) {
+            Address successor = createAddress(role, createdCounts.getOrDefault(role, 0));
+            replacedSequencers.put(successor, node.getAddress());
+            sequencerAddresses = sequencerAddresses.stream()
+                    .map(address -> address.equals(node.getAddress()) ? successor : address)
+                    .toList();
+        }
+        return addNode(role);
+    }
+
+    /** Kills every process, which frees its native memory. */
+    @Override
+    public void close() {
+        simulation.getNodes().forEach(SimulatedNode::kill);
+    }
+
+    private SimulatedNode addNode(NodeRole role) {
+        Address address = createAddress(role, createdCounts.merge(role, 1, Integer::sum) - 1);
+        NodeDescriptor descriptor = new NodeDescriptor(address.host(), role, "", address.host());
+        Consumer<NodeProcess> starter = requireNonNull(startersByRole.get(role));
+        SimulatedNode node = simulation.addNode(address, machine -> {
+            Messenger messenger = new Messenger(decorator.decorateEnvironment(role, machine));
+            starter.accept(new NodeProcess(messenger, descriptor, sequencerAddresses, machine));
+        });
+        nodesByRole.computeIfAbsent(role, _ -> new ArrayList<>()).add(node);
+        return node;
+    }
+
+    private void startSequencer(NodeProcess process) {
+        Address address = process.messenger().getLocalAddress();
+        SequencerConfiguration configuration = new SequencerConfiguration(
+                process.sequencers(),
+                replacedSequencers.get(address),
+                3,
+                settings.timestampInterval(),
+                settings.retention(),
+                LOG_NODE_TIMEOUT,
+                settings.snapshotEntryCount());
+        SequencerNode sequencer = new SequencerNode(process.messenger(), configuration, process.descriptor());
+        sequencers.put(address, sequencer);
+        sequencerListener.accept(process, sequencer);
+    }
+
+    private void startLogNode(NodeProcess process) {
+        LogService service = new LogService(process.messenger(), process.sequencers(), process.descriptor());
+        logNodes.put(process.messenger().getLocalAddress(), service.getNode());
+    }
+
+    private <T> List<T> getComponents(NodeRole role, Map<Address, T> components) {
+        return getNodes(role).stream()
+                .filter(SimulatedNode::isRunning)
+                .map(node -> requireNonNull(components.get(node.getAddress())))
+                .toList();
+    }
+
+    private static Address createAddress(NodeRole role, int index) {
+        return new Address(role.name().toLowerCase(Locale.ROOT) + "-" + index, PORT);
+    }
+}

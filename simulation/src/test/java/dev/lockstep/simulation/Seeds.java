@@ -1,0 +1,25 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.lockstep.transport.simulation.Simulation;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Runs a test's fixed seeds, or the range that the properties {@code lockstep.firstSeed} and {@code lockstep.seedCount} give. */
+final class Seeds {
+    private Seeds() {}
+
+    static void assertSeedsPass(long defaultSeedCount, Function<Simulation, Workload> workloadFactory) {
+        long seedCount = Long.getLong("lockstep.seedCount", defaultSeedCount);
+        List<AssertionError> failures =
+                SeedRunner.runSeeds(Long.getLong("lockstep.firstSeed", 0), seedCount, workloadFactory);
+        if (!failures.isEmpty()) {
+            String summary = failures.stream()
+                    .map(failure -> failure.getMessage().lines().findFirst().orElseThrow())
+                    .collect(Collectors.joining("\n"));
+            fail("%d of %d seeds failed:\n%s".formatted(failures.size(), seedCount, summary), failures.getFirst());
+        }
+    }
+}
