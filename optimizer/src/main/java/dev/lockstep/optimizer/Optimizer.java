@@ -1,0 +1,71 @@
+package dev.lockstep.optimizer;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.optimizer.lowering.PlanLowering;
+import dev.lockstep.optimizer.relation.Relation;
+import dev.lockstep.optimizer.relation.Relations;
+import dev.lockstep.optimizer.relation.Rule;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.optimizer.rewrite.Normalizer;
+import dev.lockstep.optimizer.rewrite.ViewFamily;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Turns logical plans into physical plans. It uses no statistics, and its result is a deterministic function of its
+ * arguments. The phases are {@link Normalizer}, {@link ViewFamily#group} and {@link PlanLowering}.
+ */
+public final class Optimizer {
+    /** An ad hoc query has no other views to share with, and its inputs are scans instead of tables. */
+    private static final ImmutableSet<Rule> QUERY_RULES =
+            Sets.immutableEnumSet(Rule.AGGREGATE_EAGERLY, Rule.FACTOR_PRODUCTS);
+
+    private Optimizer() {}
+
+    /** Returns {@code catalog} with the physical plan of its materialized views. */
+    public static Catalog attachPlan(Catalog catalog) {
+        return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(optimize(catalog)));
+    }
+
+    /** Returns the one dataflow that maintains all materialized views, or throws FEATURE_NOT_SUPPORTED. */
+    public static PhysicalPlan optimize(Catalog catalog) {
+        return optimize(catalog, EnumSet.allOf(Rule.class));
+    }
+
+    /** Optimizes with only the given optional rules. */
+    public static PhysicalPlan optimize(Catalog catalog, Set<Rule> rules) {
+        Relations relations = new Relations();
+        Map<Integer, Relation> definitions = ViewDefinitions.normalize(catalog, relations, rules);
+        List<ViewFamily> families = rules.contains(Rule.MERGE_FAMILIES)
+                ? ViewFamily.group(definitions, relations)
+                : Scalars.mapAll(definitions.entrySet(), view -> ViewFamily.of(view.getKey(), view.getValue()));
+        return PlanLowering.lower(families, rules);
+    }
+
+    /** Plans an ad hoc query in which {@code now()} is {@code timestamp}, in milliseconds since the epoch. */
+    public static QueryPlan planQuery(Catalog catalog, LogicalPlan query, long timestamp) {
+        LogicalPlan bound = LogicalPlans.transform(
+                query,
+                node -> LogicalPlans.mapExpressions(
+                        node,
+                        expression -> Expressions.containsNow(expression)
+                                ? ConstantFolder.fold(Expressions.bindNow(expression, timestamp))
+                                : expression));
+        Relations relations = new Relations();
+        QueryScans scans = new QueryScans(catalog, relations);
+        Relation result = Normalizer.normalize(bound, relations, scans, QUERY_RULES);
+        return new QueryPlan(
+                PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), QUERY_RULES),
+                scans.getScans());
+    }
+}

@@ -1,0 +1,67 @@
+package dev.lockstep.optimizer;
+
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.ConstantEquality;
+import dev.lockstep.optimizer.relation.Relation;
+import dev.lockstep.optimizer.relation.RelationNode;
+import dev.lockstep.optimizer.relation.Relations;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.optimizer.rewrite.StoredRelations;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Collects the scans of an ad hoc query. */
+final class QueryScans implements StoredRelations {
+    private final Catalog catalog;
+    private final Relations relations;
+    private final List<ScanRequest> scans = new ArrayList<>();
+
+    QueryScans(Catalog catalog, Relations relations) {
+        this.catalog = catalog;
+        this.relations = relations;
+    }
+
+    List<ScanRequest> getScans() {
+        return List.copyOf(scans);
+    }
+
+    @Override
+    public boolean filtersScans() {
+        return true;
+    }
+
+    @Override
+    public Relation open(int relationId, List<Expression> predicates, List<Integer> columns, long rowLimit) {
+        Map<Integer, Literal> fixedValues = new TreeMap<>();
+        predicates.stream()
+                .map(ConstantEquality::match)
+                .filter(Objects::nonNull)
+                .forEach(equality -> fixedValues.putIfAbsent(equality.column().index(), equality.value()));
+        ScanRequest scan = new ScanRequest(relationId, Expressions.and(predicates), columns, fixedValues, rowLimit);
+        if (!scans.contains(scan)) {
+            scans.add(scan);
+        }
+        CatalogRelation stored = catalog.getRelation(relationId);
+        return relations.intern(new RelationNode.Input(
+                scans.indexOf(scan), Scalars.mapAll(columns, stored.columns()::get), findUniqueKeys(stored, scan)));
+    }
+
+    private static List<List<Integer>> findUniqueKeys(CatalogRelation stored, ScanRequest scan) {
+        if (!(stored instanceof CatalogTable table) || !table.definition().hasPrimaryKey()) {
+            return List.of();
+        }
+        List<Integer> key = table.definition().primaryKey().stream()
+                .filter(column -> !scan.fixedValues().containsKey(column))
+                .map(scan.columns()::indexOf)
+                .toList();
+        return key.contains(-1) ? List.of() : List.of(key);
+    }
+}

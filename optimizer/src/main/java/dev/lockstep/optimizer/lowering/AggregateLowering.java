@@ -1,0 +1,78 @@
+package dev.lockstep.optimizer.lowering;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.optimizer.relation.RelationNode;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds the aggregate operator of requests that have the same group keys, and derives each request's columns from it. */
+final class AggregateLowering {
+    private static final Expression ZERO = new Literal(0L, DataType.BIGINT);
+
+    private final RowStream input;
+    private final PhysicalNode aggregate;
+    private final List<Expression> columns;
+
+    /** Aggregates {@code input}, which has exactly the group keys and the measures and is hashed within the keys. */
+    AggregateLowering(RowStream input) {
+        this.input = input;
+        this.aggregate = input.apply(new Operator.Aggregate()).node();
+        this.columns = Scalars.createColumns(0, aggregate.valueTypes());
+    }
+
+    /** Returns the columns of the request's {@link RelationNode.Aggregation}. */
+    RowStream finish(ChainRequest request) {
+        RelationNode.Aggregation target = (RelationNode.Aggregation) request.target();
+        List<Expression> outputs = new ArrayList<>(Scalars.mapAll(target.keys(), input::bind));
+        target.calls().forEach(call -> outputs.add(finishCall(request, call)));
+        target.routeKeys().forEach(key -> outputs.add(input.bind(key)));
+        List<Expression> conjuncts = new ArrayList<>(Scalars.mapAll(request.getGroupPredicates(), input::bind));
+        if (!request.outputs().isEmpty() && !request.getRowCount().isWeight()) {
+            conjuncts.add(createIsPositive(request.getRowCount()));
+        }
+        RowStream groups = RowStream.of(input.builder(), aggregate);
+        if (!target.chain().defersErrors()) {
+            return groups.filter(conjuncts).select(outputs);
+        }
+        outputs.add(Expressions.and(conjuncts));
+        return groups.prefilter(conjuncts).select(outputs);
+    }
+
+    private Expression finishCall(ChainRequest request, AggregateCall call) {
+        MeasureDefinition argumentCount = request.getArgumentCount(call);
+        if (call.function() == AggregateFunction.COUNT) {
+            return getColumn(argumentCount);
+        }
+        Expression total = getColumn(request.getSum(call));
+        Expression sum = total.type().equals(call.type()) ? total : new Cast(total, call.type());
+        if (!request.outputs().isEmpty() && argumentCount.equals(request.getRowCount())) {
+            return sum;
+        }
+        return new Case(
+                List.of(new When(createIsPositive(argumentCount), sum)), new Literal(null, call.type()), call.type());
+    }
+
+    private Expression createIsPositive(MeasureDefinition count) {
+        return Scalars.createPredicate(ScalarFunction.GREATER, getColumn(count), ZERO);
+    }
+
+    private Expression getColumn(MeasureDefinition measure) {
+        int weightColumn = input.node().valueTypes().size();
+        return columns.get(
+                measure.isWeight()
+                        ? weightColumn
+                        : weightColumn + 1 + input.measures().indexOf(measure));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.lockstep.optimizer.lowering;
+
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.RelationNode;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.physical.Operator;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A selection or aggregation on its way along its chain. At level n, sources 0 through n are joined.
+ *
+ * @param target the relation to compute
+ * @param outputs the outputs of a selection, or the distinct group keys of an aggregation
+ * @param openPredicates the predicates that no filter has enforced yet
+ * @param prefiltered the open predicates that a prefilter has applied
+ */
+record ChainRequest(
+        RelationNode.Chained target,
+        List<Expression> outputs,
+        List<Expression> openPredicates,
+        List<Expression> prefiltered,
+        List<Operator.TemporalFilter> openTemporalFilters) {
+    /** The value columns and the measures that a stream must carry. */
+    record Needs(Set<Expression> keys, Set<MeasureDefinition> measures) {
+        Needs() {
+            this(new LinkedHashSet<>(), new LinkedHashSet<>());
+        }
+    }
+
+    static ChainRequest of(RelationNode.Chained target) {
+        List<Expression> outputs = switch (target) {
+            case RelationNode.Selection selection -> selection.outputs();
+            case RelationNode.Aggregation aggregation ->
+                Stream.concat(aggregation.keys().stream(), aggregation.routeKeys().stream())
+                        .distinct()
+                        .toList();
+        };
+        return new ChainRequest(
+                target,
+                outputs,
+                target.chain().predicates(),
+                List.of(),
+                target.chain().temporalFilters());
+    }
+
+    JoinChain getChain() {
+        return target.chain();
+    }
+
+    boolean isAggregation() {
+        return target instanceof RelationNode.Aggregation;
+    }
+
+    boolean isJoinedAt(int level) {
+        return getChain().steps().size() == level;
+    }
+
+    List<AggregateCall> getCalls() {
+        return target instanceof RelationNode.Aggregation aggregation ? aggregation.calls() : List.of();
+    }
+
+    /** Returns every expression over the chain's columns. */
+    List<Expression> listExpressions() {
+        List<Expression> expressions =
+                new ArrayList<>(Scalars.concatenate(outputs, getChain().predicates()));
+        getChain().steps().forEach(step -> expressions.addAll(step.getChainExpressions()));
+        getChain().temporalFilters().forEach(filter -> expressions.add(filter.bound()));
+        getCalls().forEach(call -> expressions.addAll(call.arguments()));
+        return expressions;
+    }
+
+    /** Returns the open predicates by which {@code stream} could be filtered further. */
+    List<Expression> findUnappliedPredicates(RowStream stream) {
+        return openPredicates.stream()
+                .filter(predicate -> !prefiltered.contains(predicate) && stream.canBind(predicate))
+                .toList();
+    }
+
+    ChainRequest markFiltered(List<Expression> enforcedPredicates, List<Expression> prefilteredPredicates) {
+        return new ChainRequest(
+                target,
+                outputs,
+                openPredicates.stream()
+                        .filter(predicate -> !enforcedPredicates.contains(predicate))
+                        .toList(),
+                Scalars.concatenate(prefiltered, prefilteredPredicates),
+                openTemporalFilters);
+    }
+
+    ChainRequest markApplied(Operator.TemporalFilter applied) {
+        return new ChainRequest(
+                target,
+                outputs,
+                openPredicates,
+                prefiltered,
+                openTemporalFilters.stream()
+                        .filter(filter -> !filter.equals(applied))
+                        .toList());
+    }
+
+    /** Returns the open predicates of an aggregation that its group keys determine, and that can filter its output. */
+    List<Expression> getGroupPredicates() {
+        return outputs.isEmpty()
+                ? List.of()
+                : openPredicates.stream()
+                        .filter(predicate -> Scalars.isComputable(predicate, outputs::contains))
+                        .toList();
+    }
+
+    /** Returns the count of a group's rows that satisfy the other open predicates. */
+    MeasureDefinition getRowCount() {
+        List<Expression> groupPredicates = getGroupPredicates();
+        return new MeasureDefinition(
+                openPredicates.stream()
+                        .filter(predicate -> !groupPredicates.contains(predicate))
+                        .collect(toImmutableSet()),
+                null);
+    }
+
+    /** Returns the count of the rows that {@code call} does not ignore. */
+    MeasureDefinition getArgumentCount(AggregateCall call) {
+        ImmutableSet.Builder<Expression> conditions =
+                ImmutableSet.<Expression>builder().addAll(getRowCount().conditions());
+        for (Expression argument : call.arguments()) {
+            if (!getChain().isNonNull(argument)
+                    || (call.function() == AggregateFunction.COUNT && Expressions.isFallible(argument))) {
+                conditions.add(Scalars.createIsNotNull(argument));
+            }
+        }
+        return new MeasureDefinition(conditions.build(), null);
+    }
+
+    MeasureDefinition getSum(AggregateCall call) {
+        return new MeasureDefinition(
+                getRowCount().conditions(), call.arguments().getFirst());
+    }
+
+    /** Returns the measures of an aggregation whose sources are all joined. */
+    List<MeasureDefinition> listMeasures() {
+        Set<MeasureDefinition> measures = new LinkedHashSet<>(List.of(getRowCount()));
+        for (AggregateCall call : getCalls()) {
+            measures.add(getArgumentCount(call));
+            if (call.function() == AggregateFunction.SUM) {
+                measures.add(getSum(call));
+            }
+        }
+        return measures.stream().filter(measure -> !measure.isWeight()).toList();
+    }
+
+    /** Adds what the rest of the chain needs from the sources up to {@code level}, as measures where {@code sumsEarly} allows. */
+    void collectNeeds(int level, boolean sumsEarly, Needs needs) {
+        Consumer<Expression> addKeys = expression -> Scalars.collectAvailableParts(expression, level, needs.keys());
+        getChain().steps().stream()
+                .skip(level)
+                .forEach(step -> step.getChainExpressions().forEach(addKeys));
+        outputs.forEach(addKeys);
+        openTemporalFilters.forEach(filter -> addKeys.accept(filter.bound()));
+        if (!isAggregation()) {
+            openPredicates.forEach(addKeys);
+            return;
+        }
+        for (MeasureDefinition measure : listMeasures()) {
+            Expression term = measure.term();
+            if (sumsEarly && openTemporalFilters.isEmpty() && (term == null || Scalars.isAvailable(term, level))) {
+                MeasureDefinition partial =
+                        measure.retainConditions(condition -> Scalars.isAvailable(condition, level));
+                Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
+                if (!partial.isWeight()) {
+                    needs.measures().add(partial);
+                }
+            } else {
+                measure.getExpressions().forEach(addKeys);
+            }
+        }
+    }
+}

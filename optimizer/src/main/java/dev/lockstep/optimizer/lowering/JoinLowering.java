@@ -1,0 +1,142 @@
+package dev.lockstep.optimizer.lowering;
+
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.JoinStep;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.physical.Distribution;
+import dev.lockstep.plan.physical.Operator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Adds the join operator of one {@link JoinStep}, with the exchanges and NULL filters that it needs. */
+final class JoinLowering {
+    private final SourceOpener opener;
+
+    JoinLowering(SourceOpener opener) {
+        this.opener = opener;
+    }
+
+    /** Joins the next source to {@code branch}, whose stream has a column for each left key. */
+    Branch join(Branch branch, JoinStep step) {
+        int source = branch.level() + 1;
+        List<Expression> used = branch.requests().stream()
+                .flatMap(request -> request.listExpressions().stream())
+                .toList();
+        List<Expression> allColumns = step.relation().getColumns();
+        List<Expression> rightValues = Stream.concat(
+                        step.getRightKeys().stream(),
+                        Scalars.getColumns(used, source).stream().map(allColumns::get))
+                .distinct()
+                .toList();
+        RowStream left = dropNullKeys(branch, step);
+        RowStream right = openRight(step, rightValues);
+        if (step.access() == Operator.RightAccess.TABLE || !isCopartitioned(left, right, step)) {
+            left = left.exchange(step.getLeftKeys());
+            right = right.exchange(step.getRightKeys());
+        }
+        Branch joined = new Branch(
+                addJoin(left.flushFilters(), right.flushFilters(), step, source, Scalars.getColumns(used, source)),
+                source,
+                branch.requests());
+        return step.kind() == JoinKind.INNER && step.access() == Operator.RightAccess.MULTIMAP
+                ? mergePredicatesIntoJoin(joined)
+                : joined;
+    }
+
+    private static RowStream dropNullKeys(Branch branch, JoinStep step) {
+        if (step.kind() == JoinKind.LEFT || step.kind() == JoinKind.ANTI) {
+            return branch.stream();
+        }
+        JoinChain chain = branch.requests().getFirst().getChain();
+        return branch.stream()
+                .filter(step.keys().stream()
+                        .filter(key -> !key.nullsMatch() && !chain.isNonNull(key.left()))
+                        .map(key -> Scalars.createIsNotNull(key.left()))
+                        .toList());
+    }
+
+    private RowStream openRight(JoinStep step, List<Expression> values) {
+        RowStream right = opener.open(step.relation(), Scalars.getColumns(values, 0));
+        if (step.access() == Operator.RightAccess.TABLE) {
+            return right;
+        }
+        JoinChain chain = JoinChain.of(step.relation());
+        return right.filter(step.keys().stream()
+                        .filter(key -> !key.nullsMatch() && !chain.isNonNull(key.right()))
+                        .map(key -> Scalars.createIsNotNull(key.right()))
+                        .toList())
+                .combine(values, List.of(), false);
+    }
+
+    /** Returns whether both sides are hashed on the same subset of the keys. */
+    private static boolean isCopartitioned(RowStream left, RowStream right, JoinStep step) {
+        Distribution leftKeys = left.node().distribution().project(left.findColumns(step.getLeftKeys()));
+        return leftKeys.hashed()
+                && leftKeys.equals(right.node().distribution().project(right.findColumns(step.getRightKeys())));
+    }
+
+    private static RowStream addJoin(
+            RowStream left, RowStream right, JoinStep step, int source, List<Integer> usedColumns) {
+        int leftCount = left.node().valueTypes().size();
+        List<Expression> rightColumns =
+                Scalars.mapAll(usedColumns, step.relation().getColumns()::get);
+        List<Expression> chainColumns = Scalars.mapAll(
+                usedColumns, Scalars.createColumns(source, step.relation().getTypes())::get);
+        List<Integer> inputColumns = Scalars.mapAll(right.findColumns(rightColumns), column -> leftCount + column);
+        Expression residual = bindRightColumns(left, chainColumns, inputColumns).bind(Expressions.and(step.residual()));
+        boolean hasRightColumns = step.kind().hasRightColumns();
+        List<Integer> outputColumns =
+                Scalars.concatenate(Scalars.listIndexes(leftCount), hasRightColumns ? inputColumns : List.of());
+        Operator join = new Operator.Join(
+                step.kind(),
+                left.findColumns(step.getLeftKeys()),
+                right.findColumns(step.getRightKeys()),
+                residual,
+                outputColumns,
+                step.access());
+        RowStream joined = left.moveTo(left.builder().add(join, left.node(), right.node()));
+        return hasRightColumns
+                ? bindRightColumns(
+                        joined,
+                        chainColumns,
+                        IntStream.range(leftCount, outputColumns.size()).boxed().toList())
+                : joined;
+    }
+
+    private static RowStream bindRightColumns(
+            RowStream stream, List<Expression> chainColumns, List<Integer> physicalColumns) {
+        Map<Expression, Expression> bindings = new LinkedHashMap<>(stream.bindings());
+        bindings.putAll(RowStream.createBindings(
+                chainColumns,
+                Scalars.mapAll(
+                        Scalars.listIndexes(chainColumns.size()),
+                        index -> new ColumnReference(
+                                physicalColumns.get(index),
+                                chainColumns.get(index).type()))));
+        return new RowStream(stream.builder(), stream.node(), bindings, stream.measures(), List.of(), List.of());
+    }
+
+    /** Makes the enforceable predicates the join's residual, so that the pairs they reject are never materialized. */
+    private static Branch mergePredicatesIntoJoin(Branch joined) {
+        Branch filtered = joined.applyPredicates();
+        RowStream stream = filtered.stream();
+        if (stream.predicates().isEmpty() || !stream.prefilters().isEmpty()) {
+            return joined;
+        }
+        Operator.Join join = (Operator.Join) stream.node().operator();
+        Expression residual = Scalars.mapColumns(
+                Expressions.and(stream.predicates()),
+                column -> new ColumnReference(join.outputColumns().get(column.index()), column.type()));
+        Operator merged = new Operator.Join(
+                join.kind(), join.leftKeys(), join.rightKeys(), residual, join.outputColumns(), join.rightAccess());
+        return filtered.withStream(
+                stream.moveTo(stream.builder().add(merged, stream.builder().getInputs(stream.node()))));
+    }
+}

@@ -1,0 +1,33 @@
+package dev.lockstep.optimizer.relation;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.ScalarFunction;
+
+/** Guesses from its type whether an expression has many distinct values. A wrong guess costs speed, never correctness. */
+public final class Cardinality {
+    private static final ImmutableSet<TypeKind> WIDE_KINDS = Sets.immutableEnumSet(
+            TypeKind.BIGINT,
+            TypeKind.NUMERIC,
+            TypeKind.DOUBLE,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.UUID);
+    private static final ImmutableSet<ScalarFunction> BUCKETING_FUNCTIONS = Sets.immutableEnumSet(
+            ScalarFunction.DATE_TRUNC,
+            ScalarFunction.DATE_BIN,
+            ScalarFunction.EXTRACT,
+            ScalarFunction.DATE_PART,
+            ScalarFunction.SIGN);
+
+    private Cardinality() {}
+
+    /** Returns true for identifiers, amounts and instants, and false for codes, flags, dates and buckets. */
+    public static boolean isHigh(Expression expression) {
+        return WIDE_KINDS.contains(expression.type().kind())
+                && !(expression instanceof Call call && BUCKETING_FUNCTIONS.contains(call.function()));
+    }
+}

@@ -1,0 +1,55 @@
+package dev.lockstep.optimizer.relation;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.physical.Operator;
+import java.util.List;
+
+/** The definition of a {@link Relation}: the normal form between the logical and the physical plan. */
+public sealed interface RelationNode {
+    /** Returns the relations that this one reads, apart from the definitions of views. */
+    default List<Relation> getInputs() {
+        return switch (this) {
+            case Table _, View _, Input _, Constant _ -> List.of();
+            case Chained chained -> chained.chain().getSources();
+            case Partitioned partitioned -> List.of(partitioned.input());
+            case Union union -> union.inputs();
+        };
+    }
+
+    record Table(TableDefinition definition) implements RelationNode {}
+
+    /** A materialized view; {@code definition} supplies only its properties. */
+    record View(int viewId, Relation definition) implements RelationNode {}
+
+    /** The rows that the caller of an ad hoc query supplies for its scan number {@code index}. */
+    record Input(int index, List<Column> columns, List<List<Integer>> uniqueKeys) implements RelationNode {}
+
+    record Constant(List<List<Expression>> rows, List<DataType> types) implements RelationNode {}
+
+    /** A relation that is computed from the rows of a chain. */
+    sealed interface Chained extends RelationNode {
+        JoinChain chain();
+    }
+
+    /** One row per row of the chain. */
+    record Selection(JoinChain chain, List<Expression> outputs) implements Chained {}
+
+    /**
+     * COUNT and SUM by {@code keys} and {@code routeKeys}. The columns are the keys, the calls, the route keys and, if the
+     * chain defers errors, a check column that is true or the error of a predicate.
+     */
+    record Aggregation(JoinChain chain, List<Expression> keys, List<AggregateCall> calls, List<Expression> routeKeys)
+            implements Chained {}
+
+    /**
+     * An {@link Operator.OrderedAggregate}, {@link Operator.TopK} or {@link Operator.Window}, each of which needs the rows
+     * that agree on {@code partitionColumns} on one shard.
+     */
+    record Partitioned(Relation input, List<Integer> partitionColumns, Operator operator) implements RelationNode {}
+
+    record Union(List<Relation> inputs) implements RelationNode {}
+}

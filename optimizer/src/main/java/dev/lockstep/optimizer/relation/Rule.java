@@ -1,0 +1,20 @@
+package dev.lockstep.optimizer.relation;
+
+/**
+ * The optional rules of the optimizer. All are enabled, except when a benchmark measures one rule's gain or a test compares
+ * the results of different plans.
+ */
+public enum Rule {
+    /** Views that differ only in the constants of equalities share one plan and one routing sink. */
+    MERGE_FAMILIES,
+    /** Chains that start with the same joins share them, and aggregates share exchanges and state. */
+    SHARE_CHAINS,
+    /** Sums and counts are computed below joins and carried through them as measures. */
+    AGGREGATE_EAGERLY,
+    /** A sum of products with a dimension's column is grouped before the join with that dimension. */
+    FACTOR_PRODUCTS,
+    /** A coarse aggregate reads the partial sums of a finer one. */
+    ROLL_UP,
+    /** A join on a table's primary key probes the table instead of a copy. */
+    PROBE_TABLES
+}

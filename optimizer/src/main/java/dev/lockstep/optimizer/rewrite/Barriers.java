@@ -1,0 +1,66 @@
+package dev.lockstep.optimizer.rewrite;
+
+import com.google.common.collect.Sets;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds the subplans that are planned once, with all their rows and columns, instead of being merged into each consumer:
+ * shared subplans that need state, and projections whose inlining would grow expressions exponentially.
+ */
+final class Barriers {
+    private static final long MAX_INLINED_SIZE = 1_000;
+
+    private Barriers() {}
+
+    /** Returns an identity set of nodes of {@code root}. */
+    static Set<LogicalPlan> find(LogicalPlan root) {
+        List<LogicalPlan> nodes = LogicalPlans.listNodes(root);
+        Set<LogicalPlan> consumed = Sets.newIdentityHashSet();
+        Set<LogicalPlan> barriers = Sets.newIdentityHashSet();
+        for (LogicalPlan node : nodes) {
+            node.getInputs().stream()
+                    .filter(input -> !consumed.add(input) && !isStateless(input))
+                    .forEach(barriers::add);
+        }
+        IdentityHashMap<LogicalPlan, Long> columnSizes = new IdentityHashMap<>();
+        for (LogicalPlan node : nodes) {
+            long size = node.getInputs().stream()
+                    .mapToLong(input -> columnSizes.getOrDefault(input, 1L))
+                    .max()
+                    .orElse(1);
+            if (node instanceof LogicalPlan.Project project) {
+                size *= project.expressions().stream()
+                        .mapToInt(Barriers::countColumnReferences)
+                        .max()
+                        .orElse(1);
+            }
+            if (size > MAX_INLINED_SIZE) {
+                barriers.add(node);
+            }
+            columnSizes.put(node, barriers.contains(node) ? 1 : Math.max(1, size));
+        }
+        return barriers;
+    }
+
+    private static boolean isStateless(LogicalPlan plan) {
+        return switch (plan) {
+            case LogicalPlan.Project project -> isStateless(project.input());
+            case LogicalPlan.Filter filter -> isStateless(filter.input());
+            default -> plan.getInputs().isEmpty();
+        };
+    }
+
+    private static int countColumnReferences(Expression expression) {
+        return expression instanceof ColumnReference
+                ? 1
+                : expression.children().stream()
+                        .mapToInt(Barriers::countColumnReferences)
+                        .sum();
+    }
+}

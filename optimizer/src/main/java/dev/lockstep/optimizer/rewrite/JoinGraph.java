@@ -1,0 +1,101 @@
+package dev.lockstep.optimizer.rewrite;
+
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A maximal tree of projections, filters and joins, flattened into its leaves and its conjuncts. Leaf i is source i in
+ * the column numbering of {@link Scalars}. The right operand of a LEFT, SEMI or ANTI join is one leaf that keeps its ON
+ * condition; it can be joined as soon as the sources of that condition are.
+ */
+final class JoinGraph {
+    /** {@code condition} is mutable, and empty for an INNER leaf. */
+    record Leaf(LogicalPlan plan, JoinKind kind, List<Expression> condition) {}
+
+    private final Set<LogicalPlan> barriers;
+    private final List<Leaf> leaves = new ArrayList<>();
+    private final List<Expression> predicates = new ArrayList<>();
+    private final List<Expression> columns;
+
+    JoinGraph(LogicalPlan plan, Set<LogicalPlan> barriers) {
+        this.barriers = barriers;
+        this.columns = flatten(plan);
+    }
+
+    List<Leaf> getLeaves() {
+        return leaves;
+    }
+
+    /** Returns the mutable conjuncts that filter the joined rows. */
+    List<Expression> getPredicates() {
+        return predicates;
+    }
+
+    /** Turns an expression over the plan's output into one over the leaves. */
+    Expression inline(Expression expression) {
+        return Expressions.substituteColumns(expression, columns);
+    }
+
+    private List<Expression> flatten(LogicalPlan plan) {
+        if (plan instanceof LogicalPlan.Join join && !barriers.contains(plan)) {
+            return flattenJoin(join);
+        }
+        if (isUnaryInlinable(plan)) {
+            return flattenUnary(plan, flatten(plan.getInputs().getFirst()), predicates);
+        }
+        return addLeaf(new Leaf(plan, JoinKind.INNER, new ArrayList<>()));
+    }
+
+    private boolean isUnaryInlinable(LogicalPlan plan) {
+        return (plan instanceof LogicalPlan.Project || plan instanceof LogicalPlan.Filter) && !barriers.contains(plan);
+    }
+
+    private static List<Expression> flattenUnary(
+            LogicalPlan plan, List<Expression> inputColumns, List<Expression> conjuncts) {
+        if (plan instanceof LogicalPlan.Filter filter) {
+            conjuncts.addAll(Conjuncts.split(Expressions.substituteColumns(filter.predicate(), inputColumns)));
+            return inputColumns;
+        }
+        return Scalars.mapAll(
+                LogicalPlans.getExpressions(plan),
+                expression -> Expressions.substituteColumns(expression, inputColumns));
+    }
+
+    private List<Expression> flattenJoin(LogicalPlan.Join join) {
+        List<Expression> left = flatten(join.left());
+        boolean isInner = join.kind() == JoinKind.INNER;
+        List<Expression> conjuncts = isInner ? predicates : new ArrayList<>();
+        List<Expression> right =
+                isInner ? flatten(join.right()) : flattenOptionalSide(join.right(), join.kind(), conjuncts);
+        List<Expression> both = Scalars.concatenate(left, right);
+        conjuncts.addAll(Conjuncts.split(Expressions.substituteColumns(join.condition(), both)));
+        return join.kind().hasRightColumns() ? both : left;
+    }
+
+    /** Merges filters into the ON condition. A computed column of a LEFT join stays below the padding with NULLs. */
+    private List<Expression> flattenOptionalSide(LogicalPlan plan, JoinKind kind, List<Expression> condition) {
+        boolean computesColumns = plan instanceof LogicalPlan.Project project
+                && !project.expressions().stream().allMatch(ColumnReference.class::isInstance);
+        if (isUnaryInlinable(plan) && !(kind == JoinKind.LEFT && computesColumns) && !hasJoinBelow(plan)) {
+            return flattenUnary(plan, flattenOptionalSide(plan.getInputs().getFirst(), kind, condition), condition);
+        }
+        return addLeaf(new Leaf(plan, kind, condition));
+    }
+
+    private boolean hasJoinBelow(LogicalPlan plan) {
+        return isUnaryInlinable(plan) ? hasJoinBelow(plan.getInputs().getFirst()) : plan instanceof LogicalPlan.Join;
+    }
+
+    private List<Expression> addLeaf(Leaf leaf) {
+        leaves.add(leaf);
+        return Scalars.createColumns(leaves.size() - 1, leaf.plan().getColumnTypes());
+    }
+}

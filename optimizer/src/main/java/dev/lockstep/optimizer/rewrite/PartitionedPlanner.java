@@ -1,0 +1,151 @@
+package dev.lockstep.optimizer.rewrite;
+
+import com.google.common.math.LongMath;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.Relation;
+import dev.lockstep.optimizer.relation.RelationNode;
+import dev.lockstep.optimizer.relation.Relations;
+import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.plan.logical.WindowCall;
+import dev.lockstep.plan.physical.Operator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Normalizes top-k, windows and ordered aggregates, whose keys become columns of their input. */
+final class PartitionedPlanner {
+    /** Normalizes an input: {@code outputs} over its rows that satisfy {@code predicates}; {@code rowLimit} rows suffice. */
+    interface InputPlanner {
+        Relation select(LogicalPlan plan, List<Expression> predicates, List<Expression> outputs, long rowLimit);
+    }
+
+    private static final long UNLIMITED = LogicalPlan.TopK.UNLIMITED;
+
+    private final Relations relations;
+    private final InputPlanner inputPlanner;
+
+    PartitionedPlanner(Relations relations, InputPlanner inputPlanner) {
+        this.relations = relations;
+        this.inputPlanner = inputPlanner;
+    }
+
+    /** Returns the keys followed by the calls. */
+    Relation planOrderedAggregate(
+            LogicalPlan input, List<Expression> predicates, List<Expression> keys, List<AggregateCall> calls) {
+        List<Expression> operands = calls.stream()
+                .flatMap(call -> CompoundOperators.listOperands(call).stream())
+                .filter(operand -> !keys.contains(operand))
+                .distinct()
+                .toList();
+        List<Expression> columns = Scalars.concatenate(keys, operands);
+        Operator operator = new Operator.OrderedAggregate(
+                keys.size(),
+                Scalars.mapAll(calls, call -> call.mapExpressions(operand -> Scalars.referTo(operand, columns))));
+        return relations.intern(new RelationNode.Partitioned(
+                inputPlanner.select(input, predicates, columns, UNLIMITED),
+                Scalars.listIndexes(keys.size()),
+                operator));
+    }
+
+    Relation planTopK(LogicalPlan.TopK topK, List<Expression> predicates, List<Expression> outputs) {
+        List<Expression> columns = listColumns(outputs, topK.partitionKeys(), topK.ordering());
+        boolean takesAnyRows = topK.partitionKeys().isEmpty() && topK.ordering().isEmpty();
+        long rowLimit = takesAnyRows ? LongMath.saturatedAdd(topK.offset(), topK.limit()) : UNLIMITED;
+        Relation input = inputPlanner.select(topK.input(), predicates, columns, rowLimit);
+        List<Integer> partitionColumns = findColumns(topK.partitionKeys(), columns);
+        Operator operator = new Operator.TopK(
+                partitionColumns, referTo(topK.ordering(), columns), topK.offset(), topK.limit(), false);
+        Relation selected = relations.intern(new RelationNode.Partitioned(input, partitionColumns, operator));
+        return relations.select(
+                JoinChain.of(selected), Scalars.mapAll(outputs, output -> Scalars.referTo(output, columns)));
+    }
+
+    /** A bound on {@code row_number()} becomes a top-k, which replaces the window if the number itself is unused. */
+    Relation planWindow(LogicalPlan.Window window, List<Expression> predicates, List<Integer> columns) {
+        RankRange range = predicates.stream()
+                .map(predicate -> RankRange.match(window, predicate))
+                .filter(Objects::nonNull)
+                .reduce(RankRange.ALL, RankRange::intersect);
+        List<Expression> rankPredicates = predicates.stream()
+                .filter(predicate -> RankRange.match(window, predicate) != null)
+                .toList();
+        List<Expression> inputPredicates = predicates.stream()
+                .filter(predicate -> !rankPredicates.contains(predicate))
+                .toList();
+        List<Expression> outputs = Scalars.mapAll(columns, Scalars.createColumns(0, window.getColumnTypes())::get);
+        if (columns.stream().allMatch(column -> column < window.input().getColumnCount())) {
+            LogicalPlan input = rankPredicates.isEmpty()
+                    ? window.input()
+                    : limitRanks(window, range.first() - 1, range.getRowCount());
+            return inputPlanner.select(input, inputPredicates, outputs, UNLIMITED);
+        }
+        LogicalPlan input = rankPredicates.isEmpty() ? window.input() : limitRanks(window, 0, range.last());
+        return planWindowCalls(
+                new LogicalPlan.Window(input, window.partitionKeys(), window.ordering(), window.calls()),
+                inputPredicates,
+                rankPredicates,
+                outputs);
+    }
+
+    private static LogicalPlan limitRanks(LogicalPlan.Window window, long offset, long limit) {
+        return new LogicalPlan.TopK(window.input(), window.partitionKeys(), window.ordering(), offset, limit);
+    }
+
+    private Relation planWindowCalls(
+            LogicalPlan.Window window,
+            List<Expression> inputPredicates,
+            List<Expression> outputPredicates,
+            List<Expression> outputs) {
+        int inputCount = window.input().getColumnCount();
+        List<Expression> allColumns = Scalars.createColumns(0, window.getColumnTypes());
+        List<Integer> usedColumns =
+                Scalars.getColumns(Scalars.concatenate(outputs, LogicalPlans.getExpressions(window)), 0);
+        List<Expression> columns = listColumns(
+                usedColumns.stream()
+                        .filter(column -> column < inputCount)
+                        .map(allColumns::get)
+                        .toList(),
+                window.partitionKeys(),
+                window.ordering());
+        List<Integer> callColumns =
+                usedColumns.stream().filter(column -> column >= inputCount).toList();
+        List<WindowCall> calls = Scalars.mapAll(
+                callColumns,
+                column -> window.calls().get(column - inputCount).mapExpressions(operand -> {
+                    TemporalPredicates.checkClockFree(operand);
+                    return Scalars.referTo(operand, columns);
+                }));
+        List<Integer> partitionColumns = findColumns(window.partitionKeys(), columns);
+        Relation computed = relations.intern(new RelationNode.Partitioned(
+                inputPlanner.select(window.input(), inputPredicates, columns, UNLIMITED),
+                partitionColumns,
+                new Operator.Window(partitionColumns, referTo(window.ordering(), columns), calls)));
+        List<Expression> computedColumns = Scalars.concatenate(columns, Scalars.mapAll(callColumns, allColumns::get));
+        UnaryOperator<Expression> translate = expression -> Scalars.referTo(expression, computedColumns);
+        return relations.select(
+                ChainBuilder.createChain(computed, List.of(), Scalars.mapAll(outputPredicates, translate)),
+                Scalars.mapAll(outputs, translate));
+    }
+
+    private static List<Expression> listColumns(
+            List<Expression> outputs, List<Expression> partitionKeys, List<SortKey> ordering) {
+        return Stream.of(outputs, partitionKeys, Scalars.<SortKey, Expression>mapAll(ordering, SortKey::expression))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    private static List<Integer> findColumns(List<Expression> keys, List<Expression> columns) {
+        return keys.stream().map(columns::indexOf).distinct().toList();
+    }
+
+    private static List<SortKey> referTo(List<SortKey> ordering, List<Expression> columns) {
+        return Scalars.mapAll(ordering, key -> key.mapExpression(expression -> Scalars.referTo(expression, columns)));
+    }
+}
