@@ -1,0 +1,112 @@
+package dev.lockstep.benchmarks.treasury;
+
+import dev.lockstep.benchmarks.workload.ExampleFiles;
+import dev.lockstep.benchmarks.workload.TransactionBuffer;
+import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.TableDefinition;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The workload of examples/treasury. */
+public final class TreasuryWorkload implements Workload {
+    private static final double PEAK_RATE_AT_SCALE_1 = 300_000;
+    private static final int RATE_CHANGES_PER_SECOND = 2;
+
+    private final double scaleFactor;
+    private final TreasuryScale scale;
+    private final long seed;
+    private final long firstTransactionId;
+
+    public TreasuryWorkload(double scaleFactor, long seed) {
+        this(scaleFactor, seed, 0);
+    }
+
+    /** Runs on the same data need disjoint transaction ids, because new accounts are numbered by them. */
+    public TreasuryWorkload(double scaleFactor, long seed, long firstTransactionId) {
+        this.scaleFactor = scaleFactor;
+        this.scale = TreasuryScale.of(scaleFactor);
+        this.seed = seed;
+        this.firstTransactionId = firstTransactionId;
+    }
+
+    @Override
+    public String getSchemaSql() {
+        return ExampleFiles.readFile("treasury/schema.sql");
+    }
+
+    @Override
+    public String getViewsSql() {
+        return ExampleFiles.readFile("treasury/views.sql");
+    }
+
+    @Override
+    public double getPeakRate() {
+        return PEAK_RATE_AT_SCALE_1 * scaleFactor;
+    }
+
+    @Override
+    public TransactionGenerator createLoadGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount) {
+        return new TreasuryLoad(tables, scale, createRandom("load", partIndex), partIndex, partCount);
+    }
+
+    @Override
+    public TransactionGenerator createTrafficGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
+        TreasuryTraffic traffic = new TreasuryTraffic(
+                tables, scale, createRandom("traffic", partIndex), firstTransactionId + partIndex, partCount);
+        long rateChangePeriod = Math.max(2, (long) (rate / partCount / RATE_CHANGES_PER_SECOND));
+        return new TransactionGenerator() {
+            private long transactionCount;
+
+            @Override
+            public boolean generateTransaction(TransactionBuffer buffer, long nowMicros) {
+                if (partIndex == 0 && transactionCount++ % rateChangePeriod == 0) {
+                    traffic.addRateChange(buffer);
+                } else {
+                    traffic.addTransaction(buffer, nowMicros);
+                }
+                return true;
+            }
+        };
+    }
+
+    @Override
+    public TransactionGenerator createSettlementGenerator(Function<String, TableDefinition> tables, int changeCount) {
+        TreasuryTraffic traffic =
+                new TreasuryTraffic(tables, scale, createRandom("settlement", 0), -firstTransactionId, -1);
+        return (buffer, nowMicros) -> {
+            traffic.addSettlement(buffer, changeCount, nowMicros);
+            return true;
+        };
+    }
+
+    @Override
+    public List<String> getConstantColumns() {
+        return List.of("total_by_currency.total");
+    }
+
+    @Override
+    public String getAlertViewPattern() {
+        return "(fraud|limit|large_balance)_.*";
+    }
+
+    @Override
+    public List<String> getPrincipalViewNames() {
+        return List.of("branch_balance", "counterparty_exposure");
+    }
+
+    @Override
+    public String generateLookup(RandomGenerator random) {
+        return "SELECT * FROM customer_balance WHERE customer_id = " + random.nextLong(scale.customerCount());
+    }
+
+    private RandomGenerator createRandom(String purpose, int partIndex) {
+        long hash = Hashing.combine(Hashing.combine(seed, firstTransactionId), purpose.hashCode());
+        return new SplittableRandom(Hashing.combine(hash, partIndex));
+    }
+}

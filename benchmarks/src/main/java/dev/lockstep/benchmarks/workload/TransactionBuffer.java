@@ -1,0 +1,56 @@
+package dev.lockstep.benchmarks.workload;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.ValuePool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Packs generated transactions into submissions: one segment of whole transactions, or the chunks of a large one. */
+public final class TransactionBuffer {
+    private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+    private final Consumer<List<ChangeSegment>> submissionHandler;
+    private final List<ChangeSegment> chunks = new ArrayList<>();
+
+    public TransactionBuffer(Consumer<List<ChangeSegment>> submissionHandler) {
+        this.submissionHandler = submissionHandler;
+    }
+
+    /** Returns the pool of the words. Each {@link #addChange} invalidates the handles that are not retained. */
+    public ValuePool getPool() {
+        return builder.getPool();
+    }
+
+    public void addChange(ChangeShape shape, long... words) {
+        builder.addChange(shape, words);
+        if (builder.isFull()) {
+            flush();
+        }
+        if (builder.isFull()) {
+            chunks.add(builder.buildChunk());
+        }
+    }
+
+    /** Generates and commits one transaction, and returns false if the generator has ended. */
+    public boolean appendTransaction(TransactionGenerator generator, long nowMicros) {
+        if (!generator.generateTransaction(this, nowMicros)) {
+            return false;
+        }
+        builder.commitTransaction();
+        if (!chunks.isEmpty() || builder.isFull()) {
+            flush();
+        }
+        return true;
+    }
+
+    /** Submits the committed transactions. */
+    public void flush() {
+        if (builder.getTransactionCount() > 0) {
+            chunks.add(builder.buildSegment());
+            submissionHandler.accept(List.copyOf(chunks));
+            chunks.clear();
+        }
+    }
+}
