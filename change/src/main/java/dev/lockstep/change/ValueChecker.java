@@ -70,7 +70,7 @@ final class ValueChecker {
     }
 
     /** Throws an error that names the column and the value, unless the word is valid. */
-    void checkWord(long word, boolean isAddend, ValuePool pool) {
+    public void checkWord(long word, boolean isAddend, ValuePool pool) {
         if (isInRange(word)) {
             return;
         }

@@ -115,6 +115,13 @@ public enum ErrorCode {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    /** Returns a message for an error that has no further detail, such as {@code division by zero}. */
+    public String getDescription() {
+        return this == CARDINALITY_VIOLATION
+                ? "more than one row returned by a subquery used as an expression"
+                : getWireName().replace('_', ' ');
+    }
+
     public String getSqlState() {
         return sqlState;
     }

@@ -25,6 +25,12 @@ public class LockstepException extends RuntimeException {
         return new LockstepException(code, String.format(format, arguments));
     }
 
+    /** Returns the exception for an error value that has reached a result. */
+    public static LockstepException fromErrorWord(long word) {
+        ErrorCode code = Words.toError(word);
+        return new LockstepException(code, code.getDescription());
+    }
+
     /** Unwraps the failure of a future. Any other exception type becomes an INTERNAL_ERROR. */
     public static LockstepException from(Throwable failure) {
         if (failure instanceof LockstepException exception) {

@@ -118,7 +118,7 @@ final class TreasuryTraffic {
     /** Half of the legs follow Zipf(1) over scattered accounts, and the other half are uniform. */
     private long drawAccountId(int residue) {
         long index = random.nextBoolean()
-                ? (long) Math.exp(logAccountsPerResidue * random.nextDouble()) * 2_654_435_761L % accountsPerResidue
+                ? ((long) Math.exp(logAccountsPerResidue * random.nextDouble())) * 2_654_435_761L % accountsPerResidue
                 : random.nextLong(accountsPerResidue);
         return index * RESIDUE_COUNT + residue;
     }
@@ -127,7 +127,7 @@ final class TreasuryTraffic {
     private void addLegs(TransactionBuffer buffer, int legCount, int channelIndex, long nowMicros) {
         legAmounts[0] = 0;
         for (int leg = 1; leg < legCount; leg++) {
-            legAmounts[leg] = (long) Math.exp(random.nextGaussian(8.5, 2)) % 10_000_000_000L + 1;
+            legAmounts[leg] = ((long) Math.exp(random.nextGaussian(8.5, 2))) % 10_000_000_000L + 1;
             legAmounts[0] -= legAmounts[leg];
         }
         for (int leg = 0; leg < legCount; leg++) {

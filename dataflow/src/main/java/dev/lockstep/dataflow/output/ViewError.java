@@ -6,7 +6,6 @@ import dev.lockstep.core.ErrorCode;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -29,11 +28,9 @@ public record ViewError(int viewId, ErrorCode code, long rowCount) {
 
     /** Returns the text that clients see. */
     public String getMessage() {
-        return switch (code) {
-            case LIMIT_EXCEEDED -> "the view exceeded a limit on its state or output size; drop it to free its state";
-            case CARDINALITY_VIOLATION -> "more than one row returned by a subquery used as an expression";
-            default -> code.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-        };
+        return code == ErrorCode.LIMIT_EXCEEDED
+                ? "the view exceeded a limit on its state or output size; drop it to free its state"
+                : code.getDescription();
     }
 
     public void writeTo(ByteWriter writer) {

@@ -165,6 +165,11 @@ public final class Catalog {
         return copyToBuilder().setPhysicalPlan(encodedPlan).build();
     }
 
+    /** Returns the same content as another version, so that several changes commit as one. */
+    public Catalog withVersion(long newVersion) {
+        return copyToBuilder().setVersion(newVersion).build();
+    }
+
     private Builder copyToBuilder() {
         Builder builder = new Builder().setVersion(version).setNextId(nextId).setPhysicalPlan(physicalPlan);
         builder.relations.putAll(relationsById);
