@@ -1,0 +1,129 @@
+package dev.lockstep.sql.binder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.TableRetention;
+import dev.lockstep.sql.TestCatalog;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogChangeTest {
+    private final TestCatalog catalog = new TestCatalog("""
+            CREATE USER root SUPERUSER PASSWORD 'root password';
+            CREATE USER alice PASSWORD 'alice password';
+            CREATE TABLE events (id int PRIMARY KEY, at timestamptz DEFAULT now()) WITH (retention = '2 days', retention_column = at);
+            CREATE VIEW recent AS SELECT id, sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) AS s, lag(id) OVER (ORDER BY at) FROM events;
+            CREATE MATERIALIZED VIEW summary WITH (history_retention = '1 hour') AS
+                SELECT a.id, string_agg(b.s::text, ',' ORDER BY b.id) FROM recent a FULL JOIN recent b USING (id) GROUP BY ROLLUP (1)
+                UNION ALL (VALUES (1, 'x')) LIMIT 5;
+            CREATE SINK downstream FROM summary INTO postgres WITH (password = 'sink password')""");
+
+    @Test
+    void encodesAndDecodesEveryObject() {
+        catalog.execute("GRANT READ ON ALL TABLES TO alice");
+        Catalog original = catalog.getCatalog().withPhysicalPlan(new byte[] {1, 2});
+        byte[] bytes = CatalogCodec.encode(original);
+        Catalog decoded = CatalogCodec.decode(bytes);
+
+        assertThat(decoded.getRelations()).isEqualTo(original.getRelations());
+        assertThat(decoded.getConnectors()).isEqualTo(original.getConnectors());
+        assertThat(decoded.findUser("alice").verifier().matchesPassword("alice password"))
+                .isTrue();
+        assertThat(decoded.findUser("alice").verifier().matchesPassword("root password"))
+                .isFalse();
+        assertThat(CatalogCodec.encode(decoded)).isEqualTo(bytes);
+    }
+
+    @Test
+    void detectsCorruptedCatalog() {
+        byte[] bytes = CatalogCodec.encode(catalog.getCatalog());
+        bytes[bytes.length / 2] ^= 1;
+        assertThatThrownBy(() -> CatalogCodec.decode(bytes)).hasMessageContaining("checksum");
+    }
+
+    @Test
+    void dropsDependentsOnlyWithCascadeAndNeverReusesIds() {
+        assertThatThrownBy(() -> catalog.execute("DROP TABLE events"))
+                .hasMessageContaining("view \"recent\" depends on it");
+        int nextId = catalog.getCatalog().getNextId();
+        catalog.execute("DROP TABLE events CASCADE; DROP VIEW IF EXISTS recent; CREATE TABLE events (id int)");
+
+        assertThat(catalog.getCatalog().getRelations())
+                .extracting(CatalogRelation::id)
+                .containsExactly(nextId);
+        assertThat(catalog.getCatalog().getConnectors()).isEmpty();
+    }
+
+    @Test
+    void altersAndResetsRetention() {
+        catalog.execute(
+                "ALTER TABLE events SET (retention = '90 minutes'); ALTER MATERIALIZED VIEW summary RESET (history_retention)");
+        assertThat(catalog.getCatalog().getTable("events").retention())
+                .isEqualTo(new TableRetention(1, Duration.ofMinutes(90)));
+        assertThat(catalog.getCatalog().getMaterializedView("summary").historyRetention())
+                .isEqualTo(CatalogView.DEFAULT_HISTORY_RETENTION);
+
+        catalog.execute("ALTER TABLE events RESET (retention)");
+        assertThat(catalog.getCatalog().getTable("events").retention()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            SELECT * FROM recent => READ ON recent
+            SELECT (SELECT count(*) FROM events) => READ ON ALL TABLES
+            COPY (SUBSCRIBE summary) TO STDOUT => READ ON summary
+            EXPLAIN summary => READ ON summary
+            TRUNCATE events => WRITE ON events
+            ALTER TABLE events RESET (retention) => ADMIN ON events
+            GRANT READ ON events TO root => ADMIN ON events
+            CREATE VIEW v AS SELECT 1 => ADMIN ON ALL TABLES
+            """)
+    void requiresGrant(String text, String grant) {
+        assertThatThrownBy(() -> runAsAlice(text)).hasMessageStartingWith("permission denied");
+        catalog.execute("GRANT " + grant + " TO alice");
+        runAsAlice(text);
+        catalog.execute("REVOKE " + grant + " FROM alice");
+        assertThatThrownBy(() -> runAsAlice(text)).hasMessageStartingWith("permission denied");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE USER bob",
+                "ALTER USER alice SUPERUSER",
+                "ALTER USER root PASSWORD 'x'",
+                "DROP USER alice",
+                "DROP SINK downstream",
+                "DROP TABLE events CASCADE"
+            })
+    void requiresSuperuser(String text) {
+        catalog.execute("GRANT ADMIN ON ALL TABLES TO alice");
+        runAsAlice("ALTER USER alice PASSWORD 'new password'");
+        assertThatThrownBy(() -> runAsAlice(text)).hasMessageContaining("not a superuser");
+    }
+
+    @Test
+    void keepsLastSuperuser() {
+        assertThatThrownBy(() -> catalog.execute("DROP USER root")).hasMessageContaining("last superuser");
+    }
+
+    @Test
+    void refusesRevokeThatBroaderGrantOverrides() {
+        catalog.execute("GRANT READ ON ALL TABLES TO alice");
+        assertThatThrownBy(() -> catalog.execute("REVOKE READ ON events FROM alice"))
+                .hasMessageContaining("ALL TABLES");
+    }
+
+    private void runAsAlice(String text) {
+        catalog.bind(text)
+                .checkAccess(catalog.getCatalog(), catalog.getCatalog().findUser("alice"));
+    }
+}
