@@ -1,0 +1,108 @@
+package dev.lockstep.dataflow;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.graph.Graph;
+import dev.lockstep.dataflow.graph.OperatorFactory;
+import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.operator.ConstantOperator;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.memory.MemoryBudget;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Evaluates an ad hoc query once, with the operators that maintain views: the caller supplies the rows of each {@link
+ * Operator.Input} and then takes the result. One thread owns an executor and its pool, and must not sweep the pool until
+ * it has read the result.
+ */
+public final class QueryExecutor implements AutoCloseable {
+    private final ShardContext context;
+    private final Graph graph;
+    private final Map<Integer, StreamOperator> inputs = new HashMap<>();
+
+    /**
+     * Prepares a plan that has one sink and reads no base table.
+     *
+     * @param timestamp the value of {@code now()}
+     */
+    public QueryExecutor(PhysicalPlan plan, long timestamp, ValuePool pool, ResourceLimits limits) {
+        StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
+        store.beginStep(timestamp);
+        context = new ShardContext(0, 1, limits, store, new Scratch(), new ErrorCounts(store));
+        OperatorFactory factory = new OperatorFactory(context, new Outboxes(1), null);
+        NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
+        for (PhysicalNode node : plan.nodes()) {
+            StreamOperator operator = factory.createOperator(plan, node, node.fingerprint());
+            operators.put(node.id(), operator);
+            if (node.operator() instanceof Operator.Input(int index)) {
+                inputs.put(index, operator);
+            }
+        }
+        graph = new Graph(plan, operators, Set.of(), false);
+        graph.getSinks().getFirst().startPublishing();
+    }
+
+    /** Adds any number of rows to an input. Their handles belong to the executor's pool. */
+    public void addInput(int inputIndex, Batch rows) {
+        StreamOperator input = inputs.get(inputIndex);
+        if (input != null) {
+            context.scratch().forEachChunk(rows, chunk -> input.push(0, chunk));
+        }
+    }
+
+    /** Returns the consolidated result in no particular order, or throws the query's runtime error. */
+    public Batch finish() {
+        for (StreamOperator operator : graph.getOperators().values()) {
+            if (operator instanceof ConstantOperator constant) {
+                constant.emitRows();
+            }
+        }
+        for (int stage = 0; stage < graph.getStageCount(); stage++) {
+            graph.finishStage(stage);
+        }
+        if (!context.errors().listFailedOwners().isEmpty()) {
+            throw new LockstepException(
+                    ErrorCode.LIMIT_EXCEEDED, "the query has too many intermediate rows for " + context.limits());
+        }
+        List<ViewError> errors = ViewErrors.listErrors(graph, context.errors());
+        if (!errors.isEmpty()) {
+            throw new LockstepException(errors.getFirst().code(), errors.getFirst().getMessage());
+        }
+        SinkOperator sink = graph.getSinks().getFirst();
+        List<ViewDelta> deltas = new ArrayList<>();
+        sink.takeDeltas(deltas);
+        return deltas.isEmpty()
+                ? new Batch(sink.getContext().getNode().valueTypes().size())
+                : deltas.getFirst().decodeRows(context.getPool());
+    }
+
+    /** Frees the operators' state and releases their handles. */
+    @Override
+    public void close() {
+        for (StreamOperator operator : graph.getOperators().values()) {
+            operator.getContext().dropState();
+            operator.getContext().releaseConstants();
+        }
+        context.store().close();
+    }
+}

@@ -1,0 +1,256 @@
+package dev.lockstep.dataflow;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.graph.FailureTracker;
+import dev.lockstep.dataflow.graph.Graph;
+import dev.lockstep.dataflow.graph.PlanManager;
+import dev.lockstep.dataflow.graph.PlanState;
+import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.read.ShardReader;
+import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One hash range of all tables and views: a deterministic function of its inputs, with no network, disk or clock. One
+ * thread owns a shard and runs each timestamp as one step:
+ *
+ * <pre>
+ * stageCount = beginStep(input)
+ * for each stage:  outbox = runStage(stage, the payloads that other shards returned for it in the previous stage)
+ * output = finishStep()
+ * </pre>
+ *
+ * <p>Stage 0 routes the transactions' changes, stage 1 applies them to the base tables, and each further stage follows an
+ * exchange. Two replicas' payloads may differ in their bytes but have the same effect, so a receiver may take either.
+ * Between steps the state is exactly that of the last timestamp; reads, checkpoints and statistics run only then.
+ */
+public final class Shard implements AutoCloseable {
+    /** Agreeing on the end of a backfill takes a payload to the coordinator and one back. */
+    private static final int MIN_BACKFILL_STAGE_COUNT = 3;
+
+    private static final int COORDINATOR_INDEX = 0;
+
+    private final ShardConfiguration configuration;
+    private final StateStore store;
+    private final ErrorCounts errors;
+    private final BaseTables tables;
+    private final ShardReader reader;
+    private final Outboxes outboxes;
+    private final PlanManager plans;
+    private final FailureTracker failures;
+    private List<InputSegment> segments = List.of();
+    private int stageCount;
+    private int nextStage;
+    private int finishedBackfillCount;
+    private boolean isSwitchAgreed;
+
+    /** Creates an empty shard with the empty catalog. */
+    public Shard(ShardConfiguration configuration) {
+        this(configuration, new StateStore(new ValuePool(), configuration.memoryBudget()), PlanState.EMPTY, false);
+    }
+
+    /** Creates a shard over a store that is empty or restored. */
+    Shard(ShardConfiguration configuration, StateStore store, PlanState planState, boolean isRescaled) {
+        this.configuration = configuration;
+        this.store = store;
+        int shardIndex = configuration.shardIndex();
+        int shardCount = configuration.shardCount();
+        errors = new ErrorCounts(store);
+        tables = new BaseTables(store, shardIndex, shardCount);
+        reader = new ShardReader(store, tables);
+        outboxes = new Outboxes(shardCount);
+        ShardContext context =
+                new ShardContext(shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors);
+        plans = new PlanManager(context, tables, reader, outboxes);
+        failures = new FailureTracker(context, plans);
+        plans.restoreState(planState, isRescaled);
+        failures.applyFailures();
+        reader.recordErrors(ViewErrors.listErrors(plans.getActiveGraph(), errors));
+    }
+
+    /** Starts a timestamp and returns its number of stages, which is the same on all shards. */
+    public int beginStep(StepInput input) {
+        checkBetweenSteps();
+        checkArgument(
+                input.timestamp() > getTimestamp(),
+                "timestamp=%s does not follow the last one, %s",
+                input.timestamp(),
+                getTimestamp());
+        store.beginStep(input.timestamp());
+        if (input.catalog() != null) {
+            plans.beginChange(input.catalog());
+        }
+        segments = input.segments();
+        stageCount = plans.isBackfilling() ? MIN_BACKFILL_STAGE_COUNT : 0;
+        for (Graph graph : plans.getGraphs()) {
+            stageCount = Math.max(stageCount, graph.getStageCount());
+        }
+        nextStage = 0;
+        finishedBackfillCount = 0;
+        isSwitchAgreed = false;
+        return stageCount;
+    }
+
+    /**
+     * Runs the next stage and returns its payloads by destination, with null for none. There is never one for this shard
+     * itself, and none at all after the last stage.
+     *
+     * @param inbox in any order; payloads may be concatenated or merged by a {@link PayloadCombiner}
+     */
+    public byte[] @Nullable [] runStage(int stage, List<byte[]> inbox) {
+        checkState(stage == nextStage && stage < stageCount, "stage=%s is not the next stage, %s", stage, nextStage);
+        nextStage++;
+        Outbox outbox = outboxes.getOutbox(stage);
+        for (byte[] payload : inbox) {
+            for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
+                receiveSection(Section.readFrom(sections));
+            }
+        }
+        if (stage == 0) {
+            routeSegments(outbox);
+            planBackfill(outbox);
+        } else if (stage == PhysicalNode.SOURCE_STAGE) {
+            coordinateSwitch(outbox);
+            tables.apply(plans::pushTableDelta);
+        }
+        plans.finishStage(stage);
+        if (nextStage < stageCount) {
+            failures.announceFailures(outbox);
+        }
+        return outbox.takePayloads();
+    }
+
+    /** Ends the timestamp, after its last stage. */
+    public StepOutput finishStep() {
+        checkState(stageCount > 0 && nextStage == stageCount, "stage=%s has not run", nextStage);
+        stageCount = 0;
+        failures.applyFailures();
+        List<ViewDelta> deltas = new ArrayList<>();
+        plans.getActiveGraph().getSinks().forEach(sink -> sink.takeDeltas(deltas));
+        if (isSwitchAgreed) {
+            plans.switchPlan();
+            failures.applyFailures();
+        }
+        List<ViewError> viewErrors = ViewErrors.listErrors(plans.getActiveGraph(), errors);
+        reader.recordErrors(viewErrors);
+        plans.releaseRetiredOperators();
+        store.getPool().sweep();
+        return new StepOutput(
+                getTimestamp(), getActiveCatalog().getVersion(), plans.getBackfillProgress(), deltas, viewErrors);
+    }
+
+    /** Returns the timestamp of the current or last step, or 0 before the first. */
+    public long getTimestamp() {
+        return store.getTimestamp();
+    }
+
+    /** Returns the catalog whose views are maintained and readable. */
+    public Catalog getActiveCatalog() {
+        return plans.getActiveCatalog();
+    }
+
+    /** Returns the last catalog that was set, which is not active yet during a backfill. */
+    public Catalog getLatestCatalog() {
+        return plans.getLatestCatalog();
+    }
+
+    public boolean isBackfilling() {
+        return plans.isBackfilling();
+    }
+
+    /** Returns one page of this shard's rows of a table or view. */
+    public ReadPage read(ReadRequest request) {
+        checkBetweenSteps();
+        return reader.read(request);
+    }
+
+    /** Starts a checkpoint of the last timestamp; {@code base} is this shard's last complete checkpoint, if any. */
+    public CheckpointWriter beginCheckpoint(@Nullable CheckpointManifest base) {
+        checkBetweenSteps();
+        return new CheckpointWriter(
+                store, configuration.getRange(), base, plans.getState().encode());
+    }
+
+    /** Notes that the other replica writes a checkpoint of the last timestamp, so that the next can be incremental. */
+    public void markCheckpoint() {
+        checkBetweenSteps();
+        store.markCheckpoint();
+    }
+
+    public ShardStatistics getStatistics() {
+        checkBetweenSteps();
+        return ShardStatistics.collect(store, tables, plans);
+    }
+
+    /** Frees the native memory. */
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void routeSegments(Outbox outbox) {
+        for (InputSegment input : segments) {
+            tables.route(
+                    input.order(),
+                    input.segment(),
+                    input.skipCount(),
+                    destination -> outbox.openSection(destination, Section.TABLE_CHANGES));
+        }
+        segments = List.of();
+    }
+
+    private void planBackfill(Outbox outbox) {
+        if (!plans.planBackfill(configuration.backfillRowsPerStep())) {
+            return;
+        }
+        if (configuration.shardIndex() == COORDINATOR_INDEX) {
+            finishedBackfillCount++;
+        } else {
+            outbox.addSection(COORDINATOR_INDEX, Section.BACKFILL_DONE, body -> {});
+        }
+    }
+
+    private void coordinateSwitch(Outbox outbox) {
+        if (finishedBackfillCount == configuration.shardCount()) {
+            isSwitchAgreed = true;
+            outbox.broadcastSection(COORDINATOR_INDEX, Section.SWITCH_PLAN, body -> {});
+        }
+    }
+
+    private void receiveSection(Section section) {
+        switch (section.channel()) {
+            case Section.TABLE_CHANGES -> tables.receive(section.body());
+            case Section.BACKFILL_DONE -> finishedBackfillCount++;
+            case Section.SWITCH_PLAN -> isSwitchAgreed = true;
+            case Section.OPERATOR_FAILED -> failures.receiveFailure(section.body());
+            default -> plans.receiveSection(section);
+        }
+    }
+
+    private void checkBetweenSteps() {
+        checkState(stageCount == 0, "timestamp=%s is not finished", getTimestamp());
+    }
+}

@@ -1,0 +1,40 @@
+package dev.lockstep.dataflow;
+
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.memory.MemoryBudget;
+
+/**
+ * A shard's position and limits. Replicas must agree on everything but the memory budget.
+ *
+ * @param backfillRowsPerStep about how many existing rows a backfill reads at each timestamp
+ */
+public record ShardConfiguration(
+        int shardIndex, int shardCount, MemoryBudget memoryBudget, ResourceLimits limits, int backfillRowsPerStep) {
+    private static final int DEFAULT_BACKFILL_ROWS_PER_STEP = 32_768;
+
+    public static ShardConfiguration of(int shardIndex, int shardCount) {
+        return of(shardIndex, shardCount, MemoryBudget.createUnlimited());
+    }
+
+    public static ShardConfiguration of(int shardIndex, int shardCount, MemoryBudget memoryBudget) {
+        return new ShardConfiguration(
+                shardIndex, shardCount, memoryBudget, ResourceLimits.DEFAULT, DEFAULT_BACKFILL_ROWS_PER_STEP);
+    }
+
+    public ShardConfiguration withShardIndex(int newShardIndex) {
+        return new ShardConfiguration(newShardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep);
+    }
+
+    public ShardConfiguration withLimits(ResourceLimits newLimits) {
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, newLimits, backfillRowsPerStep);
+    }
+
+    public ShardConfiguration withBackfillRowsPerStep(int rowCount) {
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, rowCount);
+    }
+
+    public ShardRange getRange() {
+        return new ShardRange(shardIndex, shardCount);
+    }
+}

@@ -1,0 +1,57 @@
+package dev.lockstep.dataflow;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.graph.PlanState;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointRestorer;
+import java.util.List;
+
+/**
+ * Builds a shard from a checkpoint that any number of shards wrote. Pass the bytes of {@link #getParts} to {@link
+ * #acceptPart} in that order, then call {@link #finish}; or {@link #close} to abandon the restore.
+ */
+public final class ShardRestorer implements AutoCloseable {
+    private final ShardConfiguration configuration;
+    private final StateStore store;
+    private final CheckpointRestorer restorer;
+    private boolean isFinished;
+
+    /** @param manifests of one checkpoint, including all that overlap this shard's range */
+    public ShardRestorer(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
+        this.configuration = configuration;
+        this.store = new StateStore(new ValuePool(), configuration.memoryBudget());
+        this.restorer = new CheckpointRestorer(store, configuration.getRange(), manifests);
+    }
+
+    public List<CheckpointManifest.Part> getParts() {
+        return restorer.getParts();
+    }
+
+    /** Loads the next part. If the bytes are not that part's, it throws DATA_CORRUPTED and changes nothing. */
+    public void acceptPart(byte[] bytes) {
+        restorer.acceptPart(bytes);
+    }
+
+    public boolean isComplete() {
+        return restorer.isComplete();
+    }
+
+    /** Returns the shard, whose next step follows the checkpoint's timestamp. */
+    public Shard finish() {
+        checkState(isComplete() && !isFinished, "parts are missing, or the shard was returned already");
+        isFinished = true;
+        PlanState planState = PlanState.decode(restorer.getSources().getFirst().metadata());
+        return new Shard(configuration, store, planState, restorer.isRescaled());
+    }
+
+    /** Frees the memory, unless the shard has taken it over. */
+    @Override
+    public void close() {
+        if (!isFinished) {
+            store.close();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.lockstep.dataflow;
+
+import dev.lockstep.dataflow.graph.Graph;
+import dev.lockstep.dataflow.graph.PlanManager;
+import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The sizes of one shard's state.
+ *
+ * @param sizeBytes all native memory of tables, plus the pooled values
+ * @param relationSizeBytes by table or view id; a view's size includes the operators that it shares with other views
+ * @param operators the operators of the active plan and of a running backfill
+ */
+public record ShardStatistics(long sizeBytes, Map<Integer, Long> relationSizeBytes, List<OperatorStatistics> operators) {
+    /**
+     * The state of one operator.
+     *
+     * @param stateName the fingerprint of the plan node, after a prefix if the operator is a backfill's duplicate
+     * @param inputRowCount the rows received since this process created the operator
+     */
+    public record OperatorStatistics(String stateName, long rowCount, long sizeBytes, long inputRowCount) {
+        static OperatorStatistics collect(StreamOperator operator) {
+            List<RowTable> tables = operator.getContext().getTables();
+            return new OperatorStatistics(
+                    operator.getContext().getStateName(),
+                    tables.stream().mapToLong(RowTable::getRowCount).sum(),
+                    tables.stream().mapToLong(RowTable::getSizeBytes).sum(),
+                    operator.getInputRowCount());
+        }
+    }
+
+    static ShardStatistics collect(StateStore store, BaseTables tables, PlanManager plans) {
+        Map<Integer, Long> relationSizes = new TreeMap<>();
+        for (CatalogTable table : plans.getLatestCatalog().getTables()) {
+            relationSizes.put(table.id(), tables.getTable(table.id()).getSizeBytes());
+        }
+        List<OperatorStatistics> operators = new ArrayList<>();
+        for (Graph graph : plans.getGraphs()) {
+            for (StreamOperator operator : graph.getOperators().values()) {
+                OperatorStatistics statistics = OperatorStatistics.collect(operator);
+                operators.add(statistics);
+                ViewErrors.findDependentViews(operator, _ -> true)
+                        .forEach(viewId -> relationSizes.merge(viewId, statistics.sizeBytes(), Long::sum));
+            }
+        }
+        return new ShardStatistics(store.getSizeBytes() + store.getPool().getSizeBytes(), relationSizes, operators);
+    }
+}

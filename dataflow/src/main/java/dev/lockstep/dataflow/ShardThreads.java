@@ -1,0 +1,68 @@
+package dev.lockstep.dataflow;
+
+import com.google.common.base.Throwables;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a task once per shard, always on the same thread for one shard; the caller's thread serves shard 0. A thread spins
+ * briefly before it parks, because waking a parked thread takes longer than most stages.
+ */
+final class ShardThreads implements AutoCloseable {
+    private static final int MAX_SPIN_COUNT = 50_000;
+
+    private final Phaser phaser;
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private IntConsumer task = _ -> {};
+
+    ShardThreads(int shardCount) {
+        phaser = new Phaser(shardCount);
+        for (int index = 1; index < shardCount; index++) {
+            int shardIndex = index;
+            Thread.ofPlatform().daemon().name("shard-" + index).start(() -> serveShard(shardIndex));
+        }
+    }
+
+    /** Returns when every shard has run {@code newTask}, and throws the first exception of any. */
+    void runOnAll(IntConsumer newTask) {
+        task = newTask;
+        awaitAllThreads();
+        runTask(0);
+        Throwable cause = failure.getAndSet(null);
+        if (cause != null) {
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        phaser.forceTermination();
+    }
+
+    private void serveShard(int shardIndex) {
+        while (awaitAllThreads()) {
+            runTask(shardIndex);
+        }
+    }
+
+    private void runTask(int shardIndex) {
+        try {
+            task.accept(shardIndex);
+        } catch (RuntimeException | Error cause) {
+            failure.compareAndSet(null, cause);
+        }
+        awaitAllThreads();
+    }
+
+    /** Returns false once closed. */
+    private boolean awaitAllThreads() {
+        int phase = phaser.arrive();
+        for (int spin = 0; spin < MAX_SPIN_COUNT && phase >= 0 && phaser.getPhase() == phase; spin++) {
+            Thread.onSpinWait();
+        }
+        return phaser.awaitAdvance(phase) >= 0;
+    }
+}

@@ -1,0 +1,13 @@
+package dev.lockstep.dataflow;
+
+import dev.lockstep.plan.catalog.Catalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's input for one timestamp.
+ *
+ * @param segments this shard's share of the timestamp's segments; each is given to exactly one shard
+ * @param catalog the catalog that is set at this timestamp, before its transactions; the same on all shards
+ */
+public record StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog) {}

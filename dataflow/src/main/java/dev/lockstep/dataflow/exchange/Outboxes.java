@@ -1,0 +1,24 @@
+package dev.lockstep.dataflow.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A shard's outbox for each stage. Rows that stay on their shard skip the exchange, so an exchange can have output
+ * before its stage. That output still travels in its own stage, so that the payloads of two replicas have equal sums.
+ */
+public final class Outboxes {
+    private final int shardCount;
+    private final List<Outbox> outboxes = new ArrayList<>();
+
+    public Outboxes(int shardCount) {
+        this.shardCount = shardCount;
+    }
+
+    public Outbox getOutbox(int stage) {
+        while (outboxes.size() <= stage) {
+            outboxes.add(new Outbox(shardCount));
+        }
+        return outboxes.get(stage);
+    }
+}

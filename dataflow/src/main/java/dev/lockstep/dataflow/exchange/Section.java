@@ -1,0 +1,51 @@
+package dev.lockstep.dataflow.exchange;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.LittleEndian;
+import java.util.function.Consumer;
+
+/**
+ * One part of a payload between two shards. A payload is a sequence of sections, so payloads can be concatenated:
+ *
+ * <pre>
+ * channel (varint) | body length (4 bytes) | body
+ * </pre>
+ *
+ * <p>The body of an exchange operator's section is its value count, its measure count and a {@link ColumnCodec} batch of
+ * at most one chunk.
+ */
+public record Section(int channel, ByteReader body) {
+    /** Changes on their way to the shard that owns their primary key. */
+    public static final int TABLE_CHANGES = 0;
+    /** Tells shard 0 that the sender's backfill scan ends at this timestamp. */
+    public static final int BACKFILL_DONE = 1;
+    /** Tells every shard that all backfill scans have ended. */
+    public static final int SWITCH_PLAN = 2;
+    /** Names an operator that has failed on the sender. */
+    public static final int OPERATOR_FAILED = 3;
+    /** The lowest channel of an exchange operator. */
+    public static final int FIRST_EXCHANGE = 4;
+
+    public static Section readFrom(ByteReader payload) {
+        return new Section(payload.readVarintAsInt(), payload.readSlice(payload.readInt()));
+    }
+
+    /** Appends a section whose body is what {@code bodyWriter} writes. */
+    public static void write(ByteWriter payload, int channel, Consumer<ByteWriter> bodyWriter) {
+        int bodyOffset = writeHeader(payload, channel);
+        bodyWriter.accept(payload);
+        writeLength(payload, bodyOffset);
+    }
+
+    /** Starts a section and returns the offset of its body. */
+    static int writeHeader(ByteWriter payload, int channel) {
+        return payload.writeVarint(channel).writeInt(0).getSize();
+    }
+
+    /** Ends the section whose body starts at {@code bodyOffset}. */
+    static void writeLength(ByteWriter payload, int bodyOffset) {
+        LittleEndian.setInt(payload.getArray(), bodyOffset - Integer.BYTES, payload.getSize() - bodyOffset);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.lockstep.dataflow.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.dataflow.exchange.ExchangeOperator;
+import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.join.LookupJoin;
+import dev.lockstep.dataflow.join.MultimapJoin;
+import dev.lockstep.dataflow.operator.AggregateOperator;
+import dev.lockstep.dataflow.operator.CombineOperator;
+import dev.lockstep.dataflow.operator.ConstantOperator;
+import dev.lockstep.dataflow.operator.FilterOperator;
+import dev.lockstep.dataflow.operator.ProjectOperator;
+import dev.lockstep.dataflow.operator.ScanOperator;
+import dev.lockstep.dataflow.operator.TemporalFilterOperator;
+import dev.lockstep.dataflow.operator.UnionOperator;
+import dev.lockstep.dataflow.order.OrderedAggregateOperator;
+import dev.lockstep.dataflow.order.TopKOperator;
+import dev.lockstep.dataflow.order.WindowOperator;
+import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the operator of a plan node. An operator opens its tables by name, so it finds its restored state. */
+public final class OperatorFactory {
+    private final ShardContext shard;
+    private final Outboxes outboxes;
+    private final @Nullable BaseTables tables;
+    private final DeltaCodec deltaCodec = new DeltaCodec();
+
+    /** @param tables null for an ad hoc query, whose caller supplies all input and whose result is not stored */
+    public OperatorFactory(ShardContext shard, Outboxes outboxes, @Nullable BaseTables tables) {
+        this.shard = shard;
+        this.outboxes = outboxes;
+        this.tables = tables;
+    }
+
+    public OperatorContext createContext(PhysicalPlan plan, PhysicalNode node, String stateName) {
+        return new OperatorContext(shard, plan, node, stateName);
+    }
+
+    public StreamOperator createOperator(PhysicalPlan plan, PhysicalNode node, String stateName) {
+        OperatorContext context = createContext(plan, node, stateName);
+        return switch (node.operator()) {
+            case Operator.Scan scan -> new ScanOperator(context, scan);
+            case Operator.Input _, Operator.Union _ -> new UnionOperator(context);
+            case Operator.Constant constant -> new ConstantOperator(context, constant);
+            case Operator.Filter filter -> new FilterOperator(context, filter);
+            case Operator.Project project -> new ProjectOperator(context, project);
+            case Operator.Combine combine -> new CombineOperator(context, combine);
+            case Operator.Exchange exchange -> new ExchangeOperator(context, exchange, outboxes);
+            case Operator.Aggregate _ -> new AggregateOperator(context);
+            case Operator.OrderedAggregate aggregate -> OrderedAggregateOperator.create(context, aggregate);
+            case Operator.Join join -> createJoin(context, join);
+            case Operator.TopK topK -> new TopKOperator(context, topK);
+            case Operator.Window window -> WindowOperator.create(context, window);
+            case Operator.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
+            case Operator.Sink sink -> new SinkOperator(context, sink, deltaCodec, tables != null);
+        };
+    }
+
+    private StreamOperator createJoin(OperatorContext context, Operator.Join join) {
+        return switch (join.rightAccess()) {
+            case MULTIMAP -> new MultimapJoin(context, join);
+            case UNIQUE -> LookupJoin.createWithOwnTable(context, join);
+            case TABLE -> {
+                Operator.Scan scan = (Operator.Scan) context.getInput(1).operator();
+                KeyedTable table = (KeyedTable) requireNonNull(tables).getTable(scan.tableId());
+                int[] columns = scan.columns().stream().mapToInt(table::getStoredColumn).toArray();
+                yield LookupJoin.createOnTable(context, join, table.getRows(), columns);
+            }
+        };
+    }
+}

@@ -1,0 +1,38 @@
+package dev.lockstep.dataflow.graph;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's checkpoint that is not in tables: format version, active catalog, and during a backfill the
+ * pending catalog and the cursors.
+ */
+public record PlanState(Catalog activeCatalog, @Nullable Catalog pendingCatalog, List<Long> cursors) {
+    public static final PlanState EMPTY = new PlanState(Catalog.EMPTY, null, List.of());
+
+    private static final int FORMAT_VERSION = 1;
+
+    public byte[] encode() {
+        return new ByteWriter()
+                .writeVarint(FORMAT_VERSION)
+                .writeBytes(CatalogCodec.encode(activeCatalog))
+                .writeNullable(pendingCatalog, (catalog, writer) -> writer.writeBytes(CatalogCodec.encode(catalog)))
+                .writeList(cursors, (cursor, writer) -> writer.writeLong(cursor))
+                .toByteArray();
+    }
+
+    public static PlanState decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        reader.checkVersion("plan state", FORMAT_VERSION);
+        return new PlanState(
+                readCatalog(reader), reader.readNullable(PlanState::readCatalog), reader.readList(ByteReader::readLong));
+    }
+
+    private static Catalog readCatalog(ByteReader reader) {
+        return CatalogCodec.decode(reader.readBytes());
+    }
+}

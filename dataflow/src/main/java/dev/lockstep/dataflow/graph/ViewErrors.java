@@ -1,0 +1,58 @@
+package dev.lockstep.dataflow.graph;
+
+import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.sink.SinkOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Attributes operators' errors to the views that depend on them. */
+public final class ViewErrors {
+    private ViewErrors() {}
+
+    /** Returns this shard's error counts. A view whose sink has failed has that error and no other. */
+    public static List<ViewError> listErrors(Graph graph, ErrorCounts counts) {
+        List<ErrorCounts.Entry> entries = counts.listEntries();
+        if (entries.isEmpty()) {
+            return List.of();
+        }
+        Map<Long, List<ErrorCounts.Entry>> entriesByOwner =
+                entries.stream().collect(Collectors.groupingBy(ErrorCounts.Entry::owner));
+        List<ViewError> errors = new ArrayList<>();
+        for (StreamOperator operator : graph.getOperators().values()) {
+            if (!operator.hasFailed()) {
+                for (ErrorCounts.Entry entry : entriesByOwner.getOrDefault(operator.getContext().getOwner(), List.of())) {
+                    Set<Integer> viewIds = entry.viewId() == ErrorCounts.ALL_VIEWS
+                            ? findDependentViews(operator, sink -> !sink.hasFailed())
+                            : Set.of(entry.viewId());
+                    viewIds.forEach(viewId -> errors.add(new ViewError(viewId, entry.code(), entry.count())));
+                }
+            } else if (operator instanceof SinkOperator sink) {
+                sink.getViewIds().forEach(viewId -> errors.add(new ViewError(viewId, ErrorCode.LIMIT_EXCEEDED, 1)));
+            }
+        }
+        return ViewError.combine(errors);
+    }
+
+    /** Returns the ids of the views that depend on an operator, among the sinks that satisfy {@code sinkFilter}. */
+    public static Set<Integer> findDependentViews(StreamOperator operator, Predicate<SinkOperator> sinkFilter) {
+        Traverser<StreamOperator> traverser =
+                Traverser.forGraph(node -> Lists.transform(node.getConsumers(), StreamOperator.Edge::operator));
+        Set<Integer> viewIds = new TreeSet<>();
+        for (StreamOperator dependent : traverser.breadthFirst(operator)) {
+            if (dependent instanceof SinkOperator sink && sink.isPublishing() && sinkFilter.test(sink)) {
+                viewIds.addAll(sink.getViewIds());
+            }
+        }
+        return viewIds;
+    }
+}

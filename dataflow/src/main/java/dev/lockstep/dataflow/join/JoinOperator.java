@@ -1,0 +1,173 @@
+package dev.lockstep.dataflow.join;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.value.Measures;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.state.RowTable;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What both joins share. A chunk of pairs has the left value columns, the right columns and then the left measures, and
+ * each pair's weight and measures are multiplied by the right row's weight.
+ */
+abstract class JoinOperator extends StreamOperator {
+    static final int LEFT_INPUT = 0;
+
+    protected final JoinKind kind;
+    protected final int[] leftKeys;
+    protected final int[] rightKeys;
+    protected final int leftCount;
+    protected final int rightCount;
+    protected final int measureCount;
+    private final @Nullable ColumnEvaluator residual;
+    private final int[] outputColumns;
+    private final long[] nulls = new long[Scratch.CHUNK_ROWS];
+
+    /** Receives pairs of a stored row and the index of a row in the probing chunk. */
+    interface PairConsumer {
+        void accept(int[] storedRows, int[] probeIndexes, int count);
+    }
+
+    JoinOperator(OperatorContext context, Operator.Join join) {
+        super(context);
+        kind = join.kind();
+        leftKeys = Ints.toArray(join.leftKeys());
+        rightKeys = Ints.toArray(join.rightKeys());
+        leftCount = context.getInput(0).valueTypes().size();
+        rightCount = context.getInput(1).valueTypes().size();
+        measureCount = context.getInput(0).measureTypes().size();
+        residual = join.residual().equals(Expressions.TRUE) ? null : new ColumnEvaluator(List.of(join.residual()), context);
+        int firstMeasure = leftCount + rightCount;
+        outputColumns = Ints.concat(
+                Ints.toArray(join.outputColumns()), Batches.listRange(firstMeasure, firstMeasure + measureCount));
+        Arrays.fill(nulls, Words.NULL);
+    }
+
+    final boolean hasResidual() {
+        return residual != null;
+    }
+
+    /** Returns whether the output contains the matching pairs. */
+    final boolean emitsPairs() {
+        return kind.hasRightColumns();
+    }
+
+    /** Returns the pairs of left rows with the right columns at the same indexes, without copying. */
+    final Batch createPairs(Batch left, long[][] rightColumns) {
+        long[][] columns = Arrays.copyOf(left.getColumns(), leftCount + rightCount + measureCount);
+        System.arraycopy(rightColumns, 0, columns, leftCount, rightCount);
+        System.arraycopy(left.getColumns(), leftCount, columns, leftCount + rightCount, measureCount);
+        return new Batch(columns, left.getWeights(), left.getRowCount());
+    }
+
+    /** Returns left rows paired with NULLs. */
+    final Batch padRows(Batch left) {
+        long[][] rightColumns = new long[rightCount][];
+        Arrays.fill(rightColumns, nulls);
+        return createPairs(left, rightColumns);
+    }
+
+    /** Returns left rows whose weights and measures are multiplied by {@code factors}. */
+    final Batch multiplyRows(Batch left, long[] factors) {
+        int count = left.getRowCount();
+        long[][] columns = left.getColumns().clone();
+        long[] weights = scratch.allocateColumn();
+        for (int row = 0; row < count; row++) {
+            weights[row] = Math.multiplyExact(left.getWeight(row), factors[row]);
+        }
+        for (int column = leftCount; column < columns.length; column++) {
+            long[] products = scratch.allocateColumn();
+            for (int row = 0; row < count; row++) {
+                products[row] = Measures.multiply(columns[column][row], factors[row], pool);
+            }
+            columns[column] = products;
+        }
+        return new Batch(columns, weights, count);
+    }
+
+    /**
+     * Narrows {@code selection[0..count)} to the pairs that satisfy the residual, and returns their number. A pair
+     * whose residual is an error moves to the error collection.
+     */
+    final int selectMatches(Batch pairs, int[] selection, int count) {
+        if (residual == null || count == 0) {
+            return count;
+        }
+        long[] results = residual.evaluate(pairs)[0];
+        int matchCount = 0;
+        for (int index = 0; index < count; index++) {
+            int row = selection[index];
+            if (results[row] == Words.TRUE) {
+                selection[matchCount++] = row;
+            } else if (Words.isError(results[row])) {
+                context.addError(results[row], pairs.getWeight(row));
+            }
+        }
+        return matchCount;
+    }
+
+    /** Emits the output columns of the pairs {@code selection[0..count)}. */
+    final void emitPairs(Batch pairs, int[] selection, int count) {
+        if (count > 0) {
+            emit(scratch.selectRows(Batches.projectColumns(pairs, outputColumns), selection, count));
+        }
+    }
+
+    /**
+     * Passes every pair of a stored row and a row of {@code probes} with equal keys to {@code consumer}, in chunks.
+     * Consecutive probes with one key are paired with each stored row in turn, so that an update yields updates.
+     */
+    final void forEachPair(Arrangement stored, Batch probes, int[] probeKeys, PairConsumer consumer) {
+        RowTable table = stored.getTable();
+        if (table.getRowCount() == 0) {
+            return;
+        }
+        int probeCount = probes.getRowCount();
+        int[] firstRows = scratch.allocateIndexes();
+        int[] storedRows = scratch.allocateIndexes();
+        int[] probeIndexes = scratch.allocateIndexes();
+        table.findGroups(Batches.projectColumns(probes, probeKeys).getColumns(), probeCount, firstRows);
+        long mark = scratch.getMark();
+        int count = 0;
+        for (int from = 0, to = 0; from < probeCount; from = to) {
+            while (to < probeCount && firstRows[to] == firstRows[from]) {
+                to++;
+            }
+            for (int row = firstRows[from]; row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
+                if (count + to - from > Scratch.CHUNK_ROWS) {
+                    consumer.accept(storedRows, probeIndexes, count);
+                    scratch.release(mark);
+                    count = 0;
+                }
+                for (int probe = from; probe < to; probe++, count++) {
+                    storedRows[count] = row;
+                    probeIndexes[count] = probe;
+                }
+            }
+        }
+        if (count > 0) {
+            consumer.accept(storedRows, probeIndexes, count);
+        }
+    }
+
+    /** Returns a scratch array whose first {@code count} elements are their own indexes. */
+    final int[] selectAll(int count) {
+        int[] selection = scratch.allocateIndexes();
+        for (int index = 0; index < count; index++) {
+            selection[index] = index;
+        }
+        return selection;
+    }
+}

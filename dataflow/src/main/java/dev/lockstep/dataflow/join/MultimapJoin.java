@@ -1,0 +1,194 @@
+package dev.lockstep.dataflow.join;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.ResourceLimitException;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.state.RowTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+
+/**
+ * A join with any number of right rows per key: dOut = dLeft ⋈ right + (left + dLeft) ⋈ dRight. Both deltas are
+ * consolidated first, so stored weights are never negative and the amount of work is the same on every replica.
+ *
+ * <p>Outer, semi and anti joins also emit a left row when it gains its first match or loses its last. Without a residual
+ * that is when its right group appears or disappears, so no other right change reads the left rows. With a residual each
+ * left row stores the total weight of its matches.
+ */
+public final class MultimapJoin extends JoinOperator {
+    private final Arrangement left;
+    private final Arrangement right;
+    private final RowAccumulator leftDelta;
+    private final RowAccumulator rightDelta;
+    private final RowAccumulator changedKeys;
+    private final boolean countsMatches;
+    private long pairCount;
+    private long matchCount;
+
+    public MultimapJoin(OperatorContext context, Operator.Join join) {
+        super(context, join);
+        countsMatches = kind != JoinKind.INNER && hasResidual();
+        left = new Arrangement(context, "left", Arrangement.Shape.of(context.getInput(0)), leftKeys, countsMatches);
+        right = new Arrangement(context, "right", Arrangement.Shape.of(context.getInput(1)), rightKeys, false);
+        leftDelta = context.createAccumulator(leftCount, measureCount);
+        rightDelta = context.createAccumulator(rightCount, 0);
+        changedKeys = context.createAccumulator(rightKeys.length, 0);
+    }
+
+    @Override
+    protected void accept(int inputIndex, Batch rows) {
+        if (inputIndex == LEFT_INPUT) {
+            leftDelta.addRows(context.removeErrorRows(rows, leftKeys));
+        } else {
+            rightDelta.addRows(context.removeErrorRows(rows, rightKeys));
+        }
+    }
+
+    @Override
+    protected void flush() {
+        if (leftDelta.getSize() == 0 && rightDelta.getSize() == 0) {
+            return;
+        }
+        pairCount = 0;
+        matchCount = 0;
+        leftDelta.drain(this::joinLeftChunk);
+        rightDelta.drain(this::joinRightChunk);
+        changedKeys.drain(this::emitChangedGroups);
+    }
+
+    private void joinLeftChunk(Batch rows) {
+        long[] matchWeights = scratch.allocateColumn();
+        Arrays.fill(matchWeights, 0, rows.getRowCount(), 0);
+        if (emitsPairs() || hasResidual()) {
+            forEachPair(right, rows, leftKeys, (rightRows, leftIndexes, count) -> {
+                Batch rightChunk = right.readRows(rightRows, count);
+                Batch leftChunk = scratch.gatherRows(rows, leftIndexes, 0, count);
+                joinPairs(leftChunk, rightChunk).forEach(
+                        index -> matchWeights[leftIndexes[index]] += rightChunk.getWeight(index));
+            });
+        } else {
+            markNonemptyGroups(rows, leftKeys, matchWeights);
+        }
+        left.addRows(rows, countsMatches ? matchWeights : null);
+        if (kind != JoinKind.INNER) {
+            int[] selection = scratch.allocateIndexes();
+            int count = 0;
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                selection[count] = row;
+                count += (matchWeights[row] != 0) == (kind == JoinKind.SEMI) ? 1 : 0;
+            }
+            emitPairs(padRows(rows), selection, count);
+        }
+    }
+
+    private void joinRightChunk(Batch rows) {
+        if (emitsPairs() || hasResidual()) {
+            forEachPair(left, rows, rightKeys, (leftRows, rightIndexes, count) -> {
+                Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);
+                Batch leftChunk = left.readRows(leftRows, count);
+                IntList matches = joinPairs(leftChunk, rightChunk);
+                if (countsMatches) {
+                    updateMatchWeights(leftChunk, leftRows, rightChunk.getWeights(), matches);
+                }
+            });
+        }
+        if (kind == JoinKind.INNER || countsMatches) {
+            right.addRows(rows);
+        } else {
+            storeAndTrackGroups(rows);
+        }
+    }
+
+    /** Emits the matching pairs of two aligned chunks if the output contains pairs, and returns their indexes. */
+    private IntList joinPairs(Batch leftChunk, Batch rightChunk) {
+        int count = leftChunk.getRowCount();
+        Batch pairs = createPairs(multiplyRows(leftChunk, rightChunk.getWeights()), rightChunk.getColumns());
+        int[] matches = selectAll(count);
+        int selectedCount = selectMatches(pairs, matches, count);
+        countWork(count, emitsPairs() ? selectedCount : 0);
+        if (emitsPairs()) {
+            emitPairs(pairs, matches, selectedCount);
+        }
+        return IntArrayList.wrap(matches, selectedCount);
+    }
+
+    private void updateMatchWeights(Batch leftChunk, int[] leftRows, long[] rightWeights, IntList matches) {
+        long[] factors = scratch.allocateColumn();
+        Arrays.fill(factors, 0, leftChunk.getRowCount(), 0);
+        int[] changed = scratch.allocateIndexes();
+        int changedCount = 0;
+        for (int position = 0; position < matches.size(); position++) {
+            int index = matches.getInt(position);
+            long oldWeight = left.getCounter(leftRows[index]);
+            long newWeight = Math.addExact(oldWeight, rightWeights[index]);
+            left.setCounter(leftRows[index], newWeight);
+            if (oldWeight == 0 || newWeight == 0) {
+                factors[index] = getOutputWeight(oldWeight == 0 ? 1 : -1);
+                changed[changedCount++] = index;
+            }
+        }
+        emitPairs(padRows(multiplyRows(leftChunk, factors)), changed, changedCount);
+    }
+
+    /** Stores a right chunk, and adds 1 to {@link #changedKeys} for a group that appears and -1 for one that vanishes. */
+    private void storeAndTrackGroups(Batch rows) {
+        int count = rows.getRowCount();
+        long[] before = scratch.allocateColumn();
+        long[] changes = scratch.allocateColumn();
+        markNonemptyGroups(rows, rightKeys, before);
+        right.addRows(rows);
+        markNonemptyGroups(rows, rightKeys, changes);
+        Batch keys = Batches.projectColumns(rows, rightKeys);
+        int[] groups = scratch.allocateIndexes();
+        RowAccumulator distinctKeys = context.createAccumulator(rightKeys.length, 0);
+        distinctKeys.numberKeys(keys, groups);
+        for (int row = 0, groupCount = 0; row < count; row++) {
+            boolean isFirstOfKey = groups[row] == groupCount;
+            groupCount += isFirstOfKey ? 1 : 0;
+            changes[row] = isFirstOfKey ? changes[row] - before[row] : 0;
+        }
+        changedKeys.addRows(new Batch(keys.getColumns(), changes, count));
+    }
+
+    private void emitChangedGroups(Batch keys) {
+        forEachPair(left, keys, Batches.listRange(0, rightKeys.length), (leftRows, keyIndexes, count) -> {
+            long[] factors = scratch.allocateColumn();
+            for (int index = 0; index < count; index++) {
+                factors[index] = getOutputWeight(keys.getWeight(keyIndexes[index]));
+            }
+            emitPairs(padRows(multiplyRows(left.readRows(leftRows, count), factors)), selectAll(count), count);
+        });
+    }
+
+    /** Returns the weight of an unpaired left row that gains its first match (1) or loses its last (-1). */
+    private long getOutputWeight(long matchChange) {
+        return kind == JoinKind.SEMI ? matchChange : -matchChange;
+    }
+
+    private void markNonemptyGroups(Batch rows, int[] keys, long[] marks) {
+        int[] firstRows = scratch.allocateIndexes();
+        right.getTable().findGroups(Batches.projectColumns(rows, keys).getColumns(), rows.getRowCount(), firstRows);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            marks[row] = firstRows[row] == RowTable.ABSENT ? 0 : 1;
+        }
+    }
+
+    private void countWork(int examinedCount, int emittedCount) {
+        ResourceLimits limits = context.getShard().limits();
+        pairCount += examinedCount;
+        matchCount += emittedCount;
+        if (pairCount > limits.maxJoinPairsPerStep()) {
+            throw new ResourceLimitException("maxJoinPairsPerStep", limits.maxJoinPairsPerStep());
+        }
+        if (matchCount > limits.maxJoinRowsPerStep()) {
+            throw new ResourceLimitException("maxJoinRowsPerStep", limits.maxJoinRowsPerStep());
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.lockstep.dataflow.operator;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.value.Measures;
+import dev.lockstep.plan.physical.Measure;
+import dev.lockstep.plan.physical.Operator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Stateless partial aggregation: each row becomes its keys and measures, and adjacent rows with equal keys add up, so an
+ * update that changes only summed columns becomes one row of weight 0. A hashed combine also adds up all rows of a
+ * timestamp, unless its only consumer does that itself.
+ */
+public final class CombineOperator extends StreamOperator {
+    private final int keyCount;
+    private final int inputValueCount;
+    private final List<Measure> measures;
+    /** The keys, then each measure's condition and value. */
+    private final ColumnEvaluator evaluator;
+
+    private final RowAccumulator sums;
+    private boolean isHashed;
+
+    public CombineOperator(OperatorContext context, Operator.Combine combine) {
+        super(context);
+        keyCount = combine.keys().size();
+        inputValueCount = context.getInput(0).valueTypes().size();
+        measures = combine.measures();
+        List<Expression> expressions = new ArrayList<>(combine.keys());
+        for (Measure measure : measures) {
+            if (!measure.condition().equals(Expressions.TRUE)) {
+                expressions.add(measure.condition());
+            }
+            if (measure.term() instanceof Measure.Value(Expression value)) {
+                expressions.add(value);
+            }
+        }
+        evaluator = new ColumnEvaluator(expressions, context);
+        sums = context.createAccumulator(keyCount, measures.size());
+    }
+
+    /** Sets whether all of a timestamp's rows are summed before they are emitted. */
+    public void setHashed(boolean isHashed) {
+        this.isHashed = isHashed;
+    }
+
+    @Override
+    protected void accept(int inputIndex, Batch rows) {
+        Batch combined = mergeAdjacentRows(evaluateRows(rows));
+        if (isHashed) {
+            sums.addRows(combined);
+        } else {
+            emit(combined);
+        }
+    }
+
+    @Override
+    protected void flush() {
+        if (sums.getSize() > 0) {
+            sums.drain(this::emit);
+        }
+    }
+
+    private Batch evaluateRows(Batch rows) {
+        long[][] evaluated = evaluator.evaluate(rows);
+        long[][] columns = Arrays.copyOf(evaluated, keyCount + measures.size());
+        int next = keyCount;
+        for (int index = 0; index < measures.size(); index++) {
+            Measure measure = measures.get(index);
+            long[] conditions = measure.condition().equals(Expressions.TRUE) ? null : evaluated[next++];
+            long[] terms =
+                    switch (measure.term()) {
+                        case Measure.Weight _ -> rows.getWeights();
+                        case Measure.InputMeasure(int input) -> rows.getColumn(inputValueCount + input);
+                        case Measure.Value(Expression value) -> multiplyValues(evaluated[next++], value.type(), rows);
+                    };
+            columns[keyCount + index] = conditions == null ? terms : applyConditions(terms, conditions, rows);
+        }
+        return new Batch(columns, rows.getWeights(), rows.getRowCount());
+    }
+
+    private long[] multiplyValues(long[] values, DataType type, Batch rows) {
+        long[] terms = scratch.allocateColumn();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            terms[row] = Measures.multiply(Measures.fromValue(values[row], type, pool), rows.getWeight(row), pool);
+        }
+        return terms;
+    }
+
+    private long[] applyConditions(long[] terms, long[] conditions, Batch rows) {
+        long[] selected = scratch.allocateColumn();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long condition = conditions[row];
+            selected[row] = Words.isError(condition)
+                    ? Measures.multiply(Measures.fromFixedPoint(condition, pool), rows.getWeight(row), pool)
+                    : terms[row] & -(condition & 1);
+        }
+        return selected;
+    }
+
+    private Batch mergeAdjacentRows(Batch rows) {
+        Batch merged = scratch.allocateBatch(rows.getColumnCount());
+        long[][] source = rows.getColumns();
+        long[][] target = merged.getColumns();
+        long[] weights = merged.getWeights();
+        int count = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (count == 0 || !hasKey(target, count - 1, source, row)) {
+                for (int column = 0; column < source.length; column++) {
+                    target[column][count] = column < keyCount ? source[column][row] : 0;
+                }
+                weights[count++] = 0;
+            }
+            weights[count - 1] = Math.addExact(weights[count - 1], rows.getWeight(row));
+            long bits = weights[count - 1];
+            for (int column = keyCount; column < source.length; column++) {
+                target[column][count - 1] = Measures.add(target[column][count - 1], source[column][row], pool);
+                bits |= target[column][count - 1];
+            }
+            count -= bits == 0 ? 1 : 0;
+        }
+        merged.setRowCount(count);
+        return merged;
+    }
+
+    private boolean hasKey(long[][] left, int leftRow, long[][] right, int rightRow) {
+        for (int column = 0; column < keyCount; column++) {
+            if (left[column][leftRow] != right[column][rightRow]) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,24 @@
+package dev.lockstep.dataflow.operator;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.Updates;
+import dev.lockstep.plan.physical.Operator;
+
+/** Projects a base table's delta, and drops the updates that leave the projected columns unchanged. */
+public final class ScanOperator extends StreamOperator {
+    private final int[] columns;
+
+    public ScanOperator(OperatorContext context, Operator.Scan scan) {
+        super(context);
+        columns = Ints.toArray(scan.columns());
+    }
+
+    @Override
+    protected void accept(int inputIndex, Batch rows) {
+        emit(Updates.dropUnchanged(Batches.projectColumns(rows, columns), scratch));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.lockstep.dataflow.order;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.plan.physical.Operator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MIN, MAX and STRING_AGG by group: dOut = new row - old row for each changed group. A stored row is the keys followed by
+ * the calls' distinct arguments and sort keys. An extremum is the first row of a {@link TopRows}; a STRING_AGG is built
+ * again from the whole group, which is also the size of its result.
+ */
+public final class OrderedAggregateOperator extends PartitionOperator<OrderedAggregateOperator.Group> {
+    private final int keyCount;
+    private final ColumnEvaluator storedColumns;
+    private final List<Call> calls = new ArrayList<>();
+
+    /** A call whose arguments are the stored columns {@code arguments}. */
+    private record Call(boolean isConcatenation, List<Integer> arguments, RowOrdering ordering) {}
+
+    /** A group's extrema by call index, and during a timestamp its previous output row. */
+    static final class Group {
+        private final @Nullable TopRows[] extrema;
+        private long @Nullable [] oldRow;
+
+        private Group(int callCount) {
+            extrema = new TopRows[callCount];
+        }
+    }
+
+    private OrderedAggregateOperator(
+            OperatorContext context, Operator.OrderedAggregate aggregate, List<Expression> columns) {
+        super(
+                context,
+                new Arrangement.Shape(columns.size(), 0, context.getInput(0).distribution()),
+                Batches.listRange(0, aggregate.keyCount()));
+        keyCount = aggregate.keyCount();
+        storedColumns = new ColumnEvaluator(columns, context);
+        for (AggregateCall call : aggregate.calls()) {
+            calls.add(bindCall(call, columns));
+        }
+    }
+
+    public static OrderedAggregateOperator create(OperatorContext context, Operator.OrderedAggregate aggregate) {
+        Set<Expression> columns = new LinkedHashSet<>();
+        for (int column = 0; column < aggregate.keyCount(); column++) {
+            columns.add(new Expression.ColumnReference(
+                    column, context.getInput(0).valueTypes().get(column)));
+        }
+        for (AggregateCall call : aggregate.calls()) {
+            columns.addAll(call.arguments());
+            call.ordering().forEach(key -> columns.add(key.expression()));
+        }
+        return new OrderedAggregateOperator(context, aggregate, List.copyOf(columns));
+    }
+
+    private Call bindCall(AggregateCall call, List<Expression> columns) {
+        List<RowOrdering.Key> keys = new ArrayList<>();
+        for (SortKey key : call.ordering()) {
+            Expression expression = key.expression();
+            keys.add(RowOrdering.Key.of(
+                    columns.indexOf(expression), expression.type(), key.descending(), key.nullsFirst()));
+        }
+        for (Expression argument : call.arguments()) {
+            boolean isDescending = call.function() == AggregateFunction.MAX;
+            keys.add(RowOrdering.Key.of(columns.indexOf(argument), argument.type(), isDescending, false));
+        }
+        return new Call(
+                call.function() == AggregateFunction.STRING_AGG,
+                call.arguments().stream().map(columns::indexOf).toList(),
+                new RowOrdering(keys, columns.stream().map(Expression::type).toList(), pool));
+    }
+
+    @Override
+    protected void accept(int inputIndex, Batch rows) {
+        addInput(new Batch(storedColumns.evaluate(rows), rows.getWeights(), rows.getRowCount()));
+    }
+
+    @Override
+    Group createSummary(Partition partition) {
+        Group group = new Group(calls.size());
+        for (int index = 0; index < calls.size(); index++) {
+            Call call = calls.get(index);
+            group.extrema[index] = call.isConcatenation() ? null : new TopRows(call.ordering(), 1, partition);
+        }
+        return group;
+    }
+
+    @Override
+    void prepareSummary(Partition partition, Group group) {
+        group.oldRow = computeRow(partition, group);
+    }
+
+    @Override
+    void updateSummary(Partition partition, Group group) {
+        for (TopRows extremum : group.extrema) {
+            if (extremum != null) {
+                extremum.applyChanges(partition, (words, weight) -> {});
+            }
+        }
+        long[] newRow = computeRow(partition, group);
+        if (group.oldRow != null) {
+            addOutput(group.oldRow, -1);
+        }
+        if (newRow != null) {
+            addOutput(newRow, 1);
+        }
+    }
+
+    private long @Nullable [] computeRow(Partition partition, Group group) {
+        if (partition.getSize() == 0) {
+            return null;
+        }
+        long[] words = Arrays.copyOf(partition.getKey().words(), keyCount + calls.size());
+        for (int index = 0; index < calls.size(); index++) {
+            Call call = calls.get(index);
+            TopRows extremum = group.extrema[index];
+            words[keyCount + index] = extremum == null
+                    ? concatenate(call, partition)
+                    : requireNonNull(extremum.getFirstRow())[call.arguments().getFirst()];
+        }
+        return words;
+    }
+
+    private long concatenate(Call call, Partition partition) {
+        TextConcatenation text = new TextConcatenation(pool);
+        int[] sortColumns = call.ordering().getSortColumns();
+        for (long[] row : partition.listRows(call.ordering())) {
+            for (int column : sortColumns) {
+                if (Words.isError(row[column])) {
+                    return row[column];
+                }
+            }
+            text.append(row[call.arguments().getFirst()], row[call.arguments().getLast()]);
+        }
+        return text.toWord();
+    }
+}

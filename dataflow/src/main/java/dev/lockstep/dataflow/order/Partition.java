@@ -1,0 +1,93 @@
+package dev.lockstep.dataflow.order;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.ResourceLimitException;
+import dev.lockstep.state.RowTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a {@link PartitionOperator}, with the changes that the current timestamp makes to it. */
+final class Partition {
+    private final Arrangement state;
+    private final Key key;
+    private final Batch delta;
+    private final int[] deltaRows;
+    private final int from;
+    private final int to;
+
+    /** The words of the partition columns. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Key(long[] words) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && Arrays.equals(words, key.words);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(words);
+        }
+    }
+
+    /** The partition's changes are the rows {@code deltaRows[from..to)} of {@code delta}. */
+    Partition(Arrangement state, Key key, Batch delta, int[] deltaRows, int from, int to) {
+        this.state = state;
+        this.key = key;
+        this.delta = delta;
+        this.deltaRows = deltaRows;
+        this.from = from;
+        this.to = to;
+    }
+
+    Key getKey() {
+        return key;
+    }
+
+    /** Returns the number of distinct stored rows. */
+    int getSize() {
+        int firstRow = state.getTable().findGroup(key.words());
+        return firstRow == RowTable.ABSENT ? 0 : state.getTable().getGroupSize(firstRow);
+    }
+
+    /** Visits each stored row and its weight, in no particular order. The array is reused between rows. */
+    void forEachRow(ObjLongConsumer<long[]> visitor) {
+        RowTable table = state.getTable();
+        long[] words = new long[delta.getColumnCount()];
+        for (int row = table.findGroup(key.words()); row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
+            visitor.accept(state.readValues(row, words), state.getWeight(row));
+        }
+    }
+
+    /** Visits each changed row and its change of weight. The array is reused between rows. */
+    void forEachChange(ObjLongConsumer<long[]> visitor) {
+        long[][] columns = delta.getColumns();
+        long[] words = new long[columns.length];
+        for (int index = from; index < to; index++) {
+            int row = deltaRows[index];
+            for (int column = 0; column < words.length; column++) {
+                words[column] = columns[column][row];
+            }
+            visitor.accept(words, delta.getWeight(row));
+        }
+    }
+
+    /** Returns the stored rows in order, each repeated as often as its weight says. */
+    List<long[]> listRows(RowOrdering ordering) {
+        List<long[]> rows = new ArrayList<>();
+        forEachRow((words, weight) -> appendCopies(rows, words.clone(), weight));
+rows.sort(ordering);
+        return rows;
+    }
+
+    static void appendCopies(List<long[]> rows, long[] row, long count) {
+        if (count > PartitionOperator.MAX_EXPANDED_ROWS - rows.size()) {
+            throw new ResourceLimitException("MAX_EXPANDED_ROWS", PartitionOperator.MAX_EXPANDED_ROWS);
+        }
+        rows.addAll(Collections.nCopies((int) count, row));
+    }
+}

@@ -1,0 +1,120 @@
+package dev.lockstep.dataflow.order;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.CountingSort;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An operator whose output is a function of each partition's rows. The state is the whole input. At each timestamp the
+ * subclass summarizes every changed partition as it was, the consolidated delta is stored, and the subclass updates the
+ * summary and outputs the difference. Summaries of large partitions stay on the heap; they are only a cache.
+ *
+ * @param <S> the summary of one partition
+ */
+abstract class PartitionOperator<S> extends StreamOperator {
+    /** The most rows, duplicates included, of a partition that is sorted as a whole. */
+    static final int MAX_EXPANDED_ROWS = 20_000_000;
+
+    /** A smaller partition is summarized again at each change, so that many small ones cost no heap. */
+    private static final int MIN_CACHED_ROWS = 12;
+
+    private final int[] partitionColumns;
+    private final Arrangement state;
+    private final RowAccumulator input;
+    private final RowAccumulator partitionKeys;
+    private final RowAccumulator output;
+    private final Map<Partition.Key, S> cache = new HashMap<>();
+    private final int width;
+    private Batch outputChunk = new Batch(0);
+
+    PartitionOperator(OperatorContext context, Arrangement.Shape shape, int[] partitionColumns) {
+        super(context);
+        this.partitionColumns = partitionColumns;
+        width = shape.valueCount();
+        state = new Arrangement(context, "rows", shape, partitionColumns, false);
+        input = context.createAccumulator(width, 0);
+        partitionKeys = context.createAccumulator(partitionColumns.length, 0);
+        output = context.createAccumulator(context.getNode().valueTypes().size(), 0);
+    }
+
+    /** Returns the summary of a partition's stored rows, before its changes are stored. */
+    abstract S createSummary(Partition partition);
+
+    /** Called for each changed partition before its changes are stored. */
+    void prepareSummary(Partition partition, S summary) {}
+
+    /** Applies a partition's changes, which are now stored, to its summary, and calls {@link #addOutput}. */
+    abstract void updateSummary(Partition partition, S summary);
+
+    final void addInput(Batch rows) {
+        input.addRows(rows);
+    }
+
+    /** Adds a row to the timestamp's output, which is consolidated before it is emitted. */
+    final void addOutput(long[] words, long weight) {
+        outputChunk.appendRow(words, weight);
+        if (outputChunk.getRowCount() == Scratch.CHUNK_ROWS) {
+            output.addRows(outputChunk);
+            outputChunk.clear();
+        }
+    }
+
+    @Override
+    protected final void flush() {
+        if (input.getSize() == 0) {
+            return;
+        }
+        Batch delta = new Batch(width, input.getSize());
+        input.drain(delta::appendAll);
+        List<Partition> partitions = listPartitions(delta);
+        outputChunk = scratch.allocateBatch(context.getNode().valueTypes().size());
+        List<S> summaries = new ArrayList<>(partitions.size());
+        for (Partition partition : partitions) {
+            S cached = cache.get(partition.getKey());
+            summaries.add(cached != null ? cached : createSummary(partition));
+            prepareSummary(partition, summaries.getLast());
+        }
+        scratch.forEachChunk(delta, state::addRows);
+        for (int index = 0; index < partitions.size(); index++) {
+            Partition partition = partitions.get(index);
+            updateSummary(partition, summaries.get(index));
+            if (partition.getSize() >= MIN_CACHED_ROWS) {
+                cache.put(partition.getKey(), summaries.get(index));
+            } else {
+                cache.remove(partition.getKey());
+            }
+        }
+        output.addRows(outputChunk);
+        output.drain(this::emit);
+    }
+
+    private List<Partition> listPartitions(Batch delta) {
+        Batch keys = Batches.projectColumns(delta, partitionColumns);
+        IntArrayList groups = new IntArrayList(delta.getRowCount());
+        scratch.forEachChunk(keys, chunk -> {
+            int[] chunkGroups = scratch.allocateIndexes();
+            partitionKeys.numberKeys(chunk, chunkGroups);
+            groups.addElements(groups.size(), chunkGroups, 0, chunk.getRowCount());
+        });
+        int[] ends = new int[partitionKeys.getSize()];
+        int[] rows = new int[delta.getRowCount()];
+        partitionKeys.clear();
+        CountingSort.sortIndexes(groups.elements(), rows.length, ends, rows);
+        List<Partition> partitions = new ArrayList<>(ends.length);
+        for (int group = 0, from = 0; group < ends.length; from = ends[group++]) {
+            Partition.Key key = new Partition.Key(keys.copyRow(rows[from]));
+            partitions.add(new Partition(state, key, delta, rows, from, ends[group]));
+        }
+        return partitions;
+    }
+}

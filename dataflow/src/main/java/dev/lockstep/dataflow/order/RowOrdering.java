@@ -1,0 +1,93 @@
+package dev.lockstep.dataflow.order;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.value.WordComparator;
+import dev.lockstep.plan.logical.SortKey;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A total order on rows of words: by the sort keys, and then by every column, ascending with NULLs last. Error values
+ * sort before everything else. It depends only on contents, so all replicas agree on it.
+ */
+final class RowOrdering implements Comparator<long[]> {
+    private final ValuePool pool;
+    private final Key[] keys;
+    private final int sortKeyCount;
+
+    /** One column of an ordering. */
+    record Key(int column, WordComparator comparator, boolean isDescending, boolean areNullsFirst) {
+        static Key of(int column, DataType type, boolean isDescending, boolean areNullsFirst) {
+            return new Key(column, WordComparator.forType(type), isDescending, areNullsFirst);
+        }
+
+        /** Converts a sort key that is a column reference. */
+        static Key of(SortKey key) {
+            int column = ((Expression.ColumnReference) key.expression()).index();
+            return of(column, key.expression().type(), key.descending(), key.nullsFirst());
+        }
+    }
+
+    RowOrdering(List<Key> sortKeys, List<DataType> columnTypes, ValuePool pool) {
+        this.pool = pool;
+        this.sortKeyCount = sortKeys.size();
+        Stream<Key> tieBreakers = IntStream.range(0, columnTypes.size())
+                .mapToObj(column -> Key.of(column, columnTypes.get(column), false, false));
+        this.keys = Stream.concat(sortKeys.stream(), tieBreakers).toArray(Key[]::new);
+    }
+
+    int[] getSortColumns() {
+        return Arrays.stream(keys, 0, sortKeyCount).mapToInt(Key::column).toArray();
+    }
+
+    @Override
+    public int compare(long[] left, long[] right) {
+        int order = compareKeys(left, right, keys.length);
+        // Values such as 1.0 and 1.00 compare as equal without being identical.
+        for (int column = 0; order == 0 && column < left.length; column++) {
+            order = Long.compare(pool.hash(left[column]), pool.hash(right[column]));
+        }
+        return order;
+    }
+
+    /** Compares by the sort keys alone; rows that are equal in this order are peers. */
+    int compareSortKeys(long[] left, long[] right) {
+        return compareKeys(left, right, sortKeyCount);
+    }
+
+    /** Compares a row's first sort key with {@code word}. */
+    int compareFirstKey(long[] row, long word) {
+        long key = row[keys[0].column];
+        return key == word ? 0 : compareWords(keys[0], key, word);
+    }
+
+    private int compareKeys(long[] left, long[] right, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            Key key = keys[index];
+            if (left[key.column] != right[key.column]) {
+                int order = compareWords(key, left[key.column], right[key.column]);
+                if (order != 0) {
+                    return order;
+                }
+            }
+        }
+        return 0;
+    }
+
+    private int compareWords(Key key, long left, long right) {
+        if (!Words.isNullOrError(Math.min(left, right))) {
+            int order = key.comparator.compare(left, right, pool);
+            return key.isDescending ? -order : order;
+        }
+        if (Words.isError(left) || Words.isError(right)) {
+            return Long.compare(left - 1, right - 1);
+        }
+        return (left == Words.NULL) == key.areNullsFirst ? -1 : 1;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.lockstep.dataflow.order;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/** A window partition's rows in order, duplicates repeated, with the searches that frames need. */
+final class SortedPartition {
+    private final RowOrdering ordering;
+    private final List<long[]> rows;
+    /** By function, the aggregate of a prefix of the rows, so that appending does not read the whole partition. */
+    private final Map<WindowColumn, Prefix> prefixes = new IdentityHashMap<>();
+
+    /** The aggregate of the first {@code length} rows; {@code value} is not a handle. */
+    record Prefix(int length, long value, long count) {}
+
+    /** A change of a row's weight. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Change(long[] row, long weight) {}
+
+    SortedPartition(RowOrdering ordering, List<long[]> rows) {
+        this.ordering = ordering;
+        this.rows = rows;
+    }
+
+    int getSize() {
+        return rows.size();
+    }
+
+    long[] getRow(int index) {
+        return rows.get(index);
+    }
+
+    RowOrdering getOrdering() {
+        return ordering;
+    }
+
+    Map<WindowColumn, Prefix> getPrefixes() {
+        return prefixes;
+    }
+
+    /** Returns the first index that satisfies a predicate that holds from some index on, or the size. */
+    int findFirstIndex(IntPredicate predicate) {
+        int low = 0;
+        int high = rows.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (predicate.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the index of the first copy of {@code row}, or where it would be inserted. */
+    int findRow(long[] row) {
+        return findFirstIndex(index -> ordering.compare(rows.get(index), row) >= 0);
+    }
+
+    boolean isFirstPeer(int index) {
+        return index == 0 || ordering.compareSortKeys(rows.get(index - 1), rows.get(index)) != 0;
+    }
+
+    int findPeerStart(int row) {
+        return isFirstPeer(row)
+                ? row
+                : findFirstIndex(index -> ordering.compareSortKeys(rows.get(index), rows.get(row)) >= 0);
+    }
+
+    /** Returns the index after the row's last peer. */
+    int findPeerEnd(int row) {
+        return row + 1 == rows.size() || isFirstPeer(row + 1)
+                ? row + 1
+                : findFirstIndex(index -> ordering.compareSortKeys(rows.get(index), rows.get(row)) > 0);
+    }
+
+    /** Applies sorted changes by rewriting the rows from the first change on. */
+    void applyChanges(List<Change> changes) {
+        int[] indexes = changes.stream().mapToInt(change -> findRow(change.row())).toArray();
+        int first = indexes[0];
+        List<long[]> tail = new ArrayList<>(rows.subList(first, rows.size()));
+        rows.subList(first, rows.size()).clear();
+        int copiedCount = 0;
+        for (int position = 0; position < indexes.length; position++) {
+            Change change = changes.get(position);
+            rows.addAll(tail.subList(copiedCount, indexes[position] - first));
+            copiedCount = indexes[position] - first + (int) Math.max(0, -change.weight());
+            Partition.appendCopies(rows, change.row(), Math.max(0, change.weight()));
+        }
+        rows.addAll(tail.subList(copiedCount, tail.size()));
+        prefixes.values().removeIf(prefix -> prefix.length() > first);
+    }
+}

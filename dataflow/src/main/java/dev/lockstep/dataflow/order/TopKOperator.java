@@ -1,0 +1,69 @@
+package dev.lockstep.dataflow.order;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.plan.physical.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * OFFSET and LIMIT in each partition. The output is the first offset + limit rows minus the first offset rows, and each
+ * of the two prefixes reports its own changes, so the work does not depend on the limit.
+ */
+public final class TopKOperator extends PartitionOperator<TopKOperator.Prefixes> {
+    private final RowOrdering ordering;
+    private final int[] sortColumns;
+    private final Operator.TopK topK;
+    private final boolean isUnlimited;
+
+    /** The rows before the output and those through its end; null stands for no rows and all rows respectively. */
+    record Prefixes(@Nullable TopRows skipped, @Nullable TopRows included) {}
+
+    public TopKOperator(OperatorContext context, Operator.TopK topK) {
+        super(context, Arrangement.Shape.of(context.getInput(0)), Ints.toArray(topK.partitionColumns()));
+        this.topK = topK;
+        List<RowOrdering.Key> keys =
+                topK.ordering().stream().map(RowOrdering.Key::of).toList();
+        ordering = new RowOrdering(keys, context.getNode().valueTypes(), pool);
+        sortColumns = ordering.getSortColumns();
+        isUnlimited = topK.limit() >= Long.MAX_VALUE - topK.offset();
+    }
+
+    @Override
+    protected void accept(int inputIndex, Batch rows) {
+        Batch orderable = topK.keepErrors()
+                ? Batches.removeErrorRows(rows, sortColumns, scratch, (error, row) -> emitInputRow(rows, row))
+                : context.removeErrorRows(rows, sortColumns);
+        if (topK.limit() > 0) {
+            addInput(orderable);
+        }
+    }
+
+    private void emitInputRow(Batch rows, int row) {
+        Batch single = new Batch(rows.getColumnCount(), 1);
+        single.appendRow(rows, row, rows.getWeight(row));
+        emit(single);
+    }
+
+    @Override
+    Prefixes createSummary(Partition partition) {
+        return new Prefixes(
+                topK.offset() == 0 ? null : new TopRows(ordering, topK.offset(), partition),
+                isUnlimited ? null : new TopRows(ordering, topK.offset() + topK.limit(), partition));
+    }
+
+    @Override
+    void updateSummary(Partition partition, Prefixes prefixes) {
+        if (prefixes.included() == null) {
+            partition.forEachChange(this::addOutput);
+        } else {
+            prefixes.included().applyChanges(partition, this::addOutput);
+        }
+        if (prefixes.skipped() != null) {
+            prefixes.skipped().applyChanges(partition, (words, weight) -> addOutput(words, -weight));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.lockstep.dataflow.runtime;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.Measures;
+import dev.lockstep.plan.physical.Distribution;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.memory.Memory;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The integral of a stream, indexed by some of its value columns. A stored row is the group key, the other value
+ * columns, the weight, the measures and optionally one counter that belongs to the owner. A row is removed when its
+ * weight and measures are all 0.
+ */
+public final class Arrangement {
+    private final RowTable table;
+    private final ValuePool pool;
+    private final Scratch scratch;
+    /** For each key word of the table, the stream's column. */
+    private final int[] storedColumns;
+    /** For each column of the stream, measures included, the table's column. */
+    private final int[] tableColumns;
+
+    private final int valueCount;
+    private final int measureCount;
+
+    /** The columns and distribution of the arranged stream. */
+    public record Shape(int valueCount, int measureCount, Distribution distribution) {
+        public static Shape of(PhysicalNode node) {
+            return new Shape(node.valueTypes().size(), node.measureTypes().size(), node.distribution());
+        }
+    }
+
+    public Arrangement(OperatorContext context, String role, Shape shape, int[] groupColumns, boolean hasCounter) {
+        pool = context.getShard().getPool();
+        scratch = context.getShard().scratch();
+        valueCount = shape.valueCount();
+        measureCount = shape.measureCount();
+        storedColumns = moveToFront(groupColumns, valueCount);
+        tableColumns = IntStream.range(0, valueCount + measureCount)
+                .map(column -> column < valueCount
+                        ? Ints.indexOf(storedColumns, column)
+                        : storedColumns.length + 1 + column - valueCount)
+                .toArray();
+        TableLayout layout = TableLayout.of(storedColumns.length, 1 + measureCount + (hasCounter ? 1 : 0))
+                .withGroupWidth(groupColumns.length)
+                .withPartitioning(OperatorContext.derivePartitioning(shape.distribution(), storedColumns));
+        table = context.openTable(role, layout);
+    }
+
+    /** Returns {@code leadingColumns} followed by the other columns below {@code columnCount}. */
+    public static int[] moveToFront(int[] leadingColumns, int columnCount) {
+        IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(leadingColumns, column));
+        return Ints.concat(leadingColumns, others.toArray());
+    }
+
+    public RowTable getTable() {
+        return table;
+    }
+
+    /** Returns the table's column that holds a column of the stream. */
+    public int getTableColumn(int streamColumn) {
+        return tableColumns[streamColumn];
+    }
+
+    public long getWeight(int row) {
+        return table.get(row, storedColumns.length);
+    }
+
+    public long getCounter(int row) {
+        return table.get(row, storedColumns.length + 1 + measureCount);
+    }
+
+    public void setCounter(int row, long count) {
+        table.set(row, storedColumns.length + 1 + measureCount, count);
+    }
+
+    /** Copies a stored row's value columns to {@code words}, in the stream's order. */
+    public long[] readValues(int row, long[] words) {
+        long address = table.getAddress(row);
+        for (int column = 0; column < valueCount; column++) {
+            words[column] = Memory.getWord(address, tableColumns[column]);
+        }
+        return words;
+    }
+
+    /** Returns the stored rows {@code rows[0..count)} as a scratch chunk of the stream. */
+    public Batch readRows(int[] rows, int count) {
+        Batch chunk = scratch.allocateBatch(tableColumns.length);
+        long[][] columns = chunk.getColumns();
+        long[] weights = chunk.getWeights();
+        for (int index = 0; index < count; index++) {
+            long address = table.getAddress(rows[index]);
+            for (int column = 0; column < columns.length; column++) {
+                columns[column][index] = Memory.getWord(address, tableColumns[column]);
+            }
+            weights[index] = Memory.getWord(address, storedColumns.length);
+        }
+        chunk.setRowCount(count);
+        return chunk;
+    }
+
+    public void addRows(Batch delta) {
+        addRows(delta, null);
+    }
+
+    /** Adds a chunk, and sets each row's counter to its element of {@code counters}. */
+    public void addRows(Batch delta, long @Nullable [] counters) {
+        long mark = scratch.getMark();
+        int count = delta.getRowCount();
+        int[] rows = scratch.allocateIndexes();
+        int[] emptyRows = scratch.allocateIndexes();
+        int emptyCount = 0;
+        table.findOrInsertAll(Batches.projectColumns(delta, storedColumns).getColumns(), count, rows);
+        for (int index = 0; index < count; index++) {
+            emptyRows[emptyCount] = rows[index];
+            emptyCount += addRow(delta, index, rows[index]) == 0 ? 1 : 0;
+            if (counters != null) {
+                setCounter(rows[index], counters[index]);
+            }
+        }
+        removeEmptyRows(emptyRows, emptyCount);
+        scratch.release(mark);
+    }
+
+    /** Returns the row's new weight. */
+    private long addRow(Batch delta, int index, int row) {
+        long address = table.beginUpdate(row) + (long) Long.BYTES * storedColumns.length;
+        long weight = Math.addExact(Memory.getLong(address), delta.getWeight(index));
+        Memory.putLong(address, weight);
+        for (int measure = 0; measure < measureCount; measure++) {
+            long oldSum = Memory.getWord(address, 1 + measure);
+            long newSum = Measures.add(oldSum, delta.getWord(valueCount + measure, index), pool);
+            if (!Words.isInline(Math.min(oldSum, newSum))) {
+                pool.retain(newSum);
+                pool.release(oldSum);
+            }
+            Memory.putWord(address, 1 + measure, newSum);
+        }
+        return weight;
+    }
+
+    /** A chunk may repeat a row, so a candidate may be listed twice or may no longer be empty. */
+    private void removeEmptyRows(int[] candidates, int count) {
+        Arrays.sort(candidates, 0, count);
+        for (int index = 0; index < count; index++) {
+            int row = candidates[index];
+            if ((index == 0 || row != candidates[index - 1]) && isEmpty(row)) {
+                table.remove(row);
+            }
+        }
+    }
+
+    private boolean isEmpty(int row) {
+        long address = table.getAddress(row);
+        long bits = 0;
+        for (int offset = 0; offset <= measureCount; offset++) {
+            bits |= Memory.getWord(address, storedColumns.length + offset);
+        }
+        return bits == 0;
+    }
+}

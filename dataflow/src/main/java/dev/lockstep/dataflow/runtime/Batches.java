@@ -1,0 +1,88 @@
+package dev.lockstep.dataflow.runtime;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Words;
+import java.util.stream.IntStream;
+
+/** Column-wise helpers for batches. */
+public final class Batches {
+    /** Receives the error value of the row at index {@code row}. */
+    public interface ErrorHandler {
+        void handleError(long errorWord, int row);
+    }
+
+    private Batches() {}
+
+    /** Returns the given columns of {@code rows} without copying them. */
+    public static Batch projectColumns(Batch rows, int[] columnIndexes) {
+        long[][] columns = new long[columnIndexes.length][];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = rows.getColumn(columnIndexes[index]);
+        }
+        return new Batch(columns, rows.getWeights(), rows.getRowCount());
+    }
+
+    /** Appends {@code count} rows of {@code source}, starting at {@code from}. */
+    public static void appendRange(Batch source, int from, int count, Batch target) {
+        int offset = target.getRowCount();
+        target.ensureCapacity(offset + count);
+        for (int column = 0; column < source.getColumnCount(); column++) {
+            System.arraycopy(source.getColumn(column), from, target.getColumn(column), offset, count);
+        }
+        System.arraycopy(source.getWeights(), from, target.getWeights(), offset, count);
+        target.setRowCount(offset + count);
+    }
+
+    /** Returns whether the first {@code count} words contain an error value. */
+    private static boolean containsError(long[] words, int count) {
+        // Subtracting 1 wraps NULL around to the largest word, which leaves the errors as the smallest.
+        long minimum = 0;
+        for (int index = 0; index < count; index++) {
+            minimum = Math.min(minimum, words[index] - 1);
+        }
+        return Words.isError(minimum + 1);
+    }
+
+    /** Returns a chunk without the rows that have an error value in one of the given columns. */
+    public static Batch removeErrorRows(Batch rows, int[] columnIndexes, Scratch scratch, ErrorHandler handler) {
+        if (!containsError(rows, columnIndexes)) {
+            return rows;
+        }
+        int[] selection = scratch.allocateIndexes();
+        int count = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long error = findError(rows, columnIndexes, row);
+            if (error == 0) {
+                selection[count++] = row;
+            } else {
+                handler.handleError(error, row);
+            }
+        }
+        return scratch.selectRows(rows, selection, count);
+    }
+
+    private static boolean containsError(Batch rows, int[] columnIndexes) {
+        for (int column : columnIndexes) {
+            if (containsError(rows.getColumn(column), rows.getRowCount())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the first error value among the given columns of one row, or 0 if there is none. */
+    private static long findError(Batch rows, int[] columnIndexes, int row) {
+        for (int column : columnIndexes) {
+            long word = rows.getWord(column, row);
+            if (Words.isError(word)) {
+                return word;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the integers from {@code from}, inclusive, to {@code to}, exclusive. */
+    public static int[] listRange(int from, int to) {
+        return IntStream.range(from, to).toArray();
+    }
+}

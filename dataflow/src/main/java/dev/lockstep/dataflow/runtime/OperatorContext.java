@@ -1,0 +1,131 @@
+package dev.lockstep.dataflow.runtime;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.Words;
+import dev.lockstep.plan.physical.Distribution;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.state.Partitioning;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.TableLayout;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One operator's part of the plan, its tables and its error collection. */
+public final class OperatorContext {
+    private final ShardContext shard;
+    private final PhysicalNode node;
+    private final List<PhysicalNode> inputs;
+    private final int inputKeyCount;
+    private final String stateName;
+    private final long owner;
+    private final List<RowTable> tables = new ArrayList<>();
+    private final List<Runnable> cleanups = new ArrayList<>();
+    private boolean isDropped;
+
+    /** @param stateName the prefix of the operator's table names; equal on all shards */
+    public OperatorContext(ShardContext shard, PhysicalPlan plan, PhysicalNode node, String stateName) {
+        this.shard = shard;
+        this.node = node;
+        this.inputs = node.inputs().stream().map(plan.nodes()::get).toList();
+        this.inputKeyCount = !inputs.isEmpty() && inputs.getFirst().operator() instanceof Operator.Aggregate
+                ? plan.getInput(inputs.getFirst(), 0).valueTypes().size()
+                : 0;
+        this.stateName = stateName;
+        byte[] nameBytes = stateName.getBytes(StandardCharsets.UTF_8);
+        this.owner = Hashing.hashBytes(nameBytes, 0, nameBytes.length) >>> 1;
+    }
+
+    public ShardContext getShard() {
+        return shard;
+    }
+
+    /** Returns the node that the operator was created for. Its id and its inputs' ids differ in later plans. */
+    public PhysicalNode getNode() {
+        return node;
+    }
+
+    public PhysicalNode getInput(int inputIndex) {
+        return inputs.get(inputIndex);
+    }
+
+    /** Returns the number of group keys of the first input, if that is an aggregate. */
+    public int getInputKeyCount() {
+        return inputKeyCount;
+    }
+
+    public String getStateName() {
+        return stateName;
+    }
+
+    /** Returns a hash of the state name, which identifies the operator in error collections and between shards. */
+    public long getOwner() {
+        return owner;
+    }
+
+    public RowTable openTable(String role, TableLayout layout) {
+        RowTable table = shard.store().openTable(stateName + "/" + role, layout);
+        if (!tables.contains(table)) {
+            tables.add(table);
+        }
+        return table;
+    }
+
+    public List<RowTable> getTables() {
+        return tables;
+    }
+
+    /** Returns how to restore a table whose key words are the given columns of a stream with this distribution. */
+    public static Partitioning derivePartitioning(Distribution distribution, int[] keyColumns) {
+        int[] positions = distribution.columns().stream()
+                .mapToInt(column -> Ints.indexOf(keyColumns, column))
+                .toArray();
+        boolean isHashed = distribution.hashed() && !Ints.contains(positions, -1);
+        return isHashed ? Partitioning.byColumns(positions) : Partitioning.LOCAL;
+    }
+
+    public RowAccumulator createAccumulator(int keyCount, int measureCount) {
+        return new RowAccumulator(keyCount, measureCount, shard.getPool(), shard.scratch());
+    }
+
+    /** Adds {@code weight} rows with the error {@code errorWord} to the operator's error collection. */
+    public void addError(long errorWord, long weight) {
+        addViewError(ErrorCounts.ALL_VIEWS, errorWord, weight);
+    }
+
+    public void addViewError(int viewId, long errorWord, long weight) {
+        shard.errors().add(owner, viewId, Words.toError(errorWord), weight);
+    }
+
+    /** Moves the rows with an error value in one of the given columns to the error collection, and returns the rest. */
+    public Batch removeErrorRows(Batch rows, int[] columnIndexes) {
+        return Batches.removeErrorRows(
+                rows, columnIndexes, shard.scratch(), (error, row) -> addError(error, rows.getWeight(row)));
+    }
+
+    /** Registers an action, such as releasing the handles of constants, for when the operator is dropped. */
+    public void addCleanup(Runnable cleanup) {
+        cleanups.add(cleanup);
+    }
+
+    /** Runs the cleanup actions, after which the operator's expressions must not be evaluated. */
+    public void releaseConstants() {
+        cleanups.forEach(Runnable::run);
+        cleanups.clear();
+    }
+
+    /** Frees the operator's tables. Its error collection stays. */
+    public void dropState() {
+        tables.forEach(table -> shard.store().dropTable(table.getName()));
+        tables.clear();
+        isDropped = true;
+    }
+
+    public boolean isDropped() {
+        return isDropped;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.lockstep.dataflow.runtime;
+
+import dev.lockstep.core.Batch;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * A stack of chunk-sized arrays. Chunks are pushed through the dataflow depth first, so an operator needs its output
+ * arrays only until its call returns. All operators of a shard therefore share a few arrays, which stay cached.
+ */
+public final class Scratch {
+    /** The most rows that an operator receives in one call. */
+    public static final int CHUNK_ROWS = 1024;
+
+    private long[][] columns = new long[0][];
+    private int[][] indexes = new int[0][];
+    private int columnCount;
+    private int indexCount;
+
+    /** Returns an uninitialized array, valid until the enclosing {@link #release}. */
+    public long[] allocateColumn() {
+        if (columnCount == columns.length) {
+            columns = Arrays.copyOf(columns, columnCount + 1);
+            columns[columnCount] = new long[CHUNK_ROWS];
+        }
+        return columns[columnCount++];
+    }
+
+    /** Returns an uninitialized array, valid until the enclosing {@link #release}. */
+    public int[] allocateIndexes() {
+        if (indexCount == indexes.length) {
+            indexes = Arrays.copyOf(indexes, indexCount + 1);
+            indexes[indexCount] = new int[CHUNK_ROWS];
+        }
+        return indexes[indexCount++];
+    }
+
+    public long[][] allocateColumns(int count) {
+        long[][] allocated = new long[count][];
+        for (int index = 0; index < count; index++) {
+            allocated[index] = allocateColumn();
+        }
+        return allocated;
+    }
+
+    /** Returns an empty batch with capacity for one chunk. */
+    public Batch allocateBatch(int width) {
+        return new Batch(allocateColumns(width), allocateColumn(), 0);
+    }
+
+    /** Returns the top of the stack, for {@link #release}. */
+    public long getMark() {
+        return (long) columnCount << Integer.SIZE | indexCount;
+    }
+
+    /** Frees every array allocated since {@code mark}. */
+    public void release(long mark) {
+        columnCount = (int) (mark >>> Integer.SIZE);
+        indexCount = (int) mark;
+    }
+
+    /** Returns the rows {@code selection[0..count)}, which ascend; this is {@code rows} itself if that is all of them. */
+    public Batch selectRows(Batch rows, int[] selection, int count) {
+        return count == rows.getRowCount() ? rows : gatherRows(rows, selection, 0, count);
+    }
+
+    /** Returns a copy of the rows at the {@code count} indexes that start at {@code indexes[from]}. */
+    public Batch gatherRows(Batch rows, int[] indexes, int from, int count) {
+        long[][] gathered = new long[rows.getColumnCount()][];
+        for (int column = 0; column < gathered.length; column++) {
+            gathered[column] = gatherWords(rows.getColumn(column), indexes, from, count);
+        }
+        return new Batch(gathered, gatherWords(rows.getWeights(), indexes, from, count), count);
+    }
+
+    private long[] gatherWords(long[] words, int[] indexes, int from, int count) {
+        long[] gathered = allocateColumn();
+        for (int index = 0; index < count; index++) {
+            gathered[index] = words[indexes[from + index]];
+        }
+        return gathered;
+    }
+
+    /** Passes the rows of a chunk that have each key below {@code keyCount} to {@code consumer}, in their order. */
+    public void forEachRun(Batch rows, int[] keys, int keyCount, ObjIntConsumer<Batch> consumer) {
+        int[] ends = new int[keyCount + 1];
+        int[] sortedRows = allocateIndexes();
+        CountingSort.sortIndexes(keys, rows.getRowCount(), ends, sortedRows);
+        long mark = getMark();
+        for (int key = 0, from = 0; key < keyCount; from = ends[key++]) {
+            int count = ends[key] - from;
+            if (count > 0) {
+                consumer.accept(count == rows.getRowCount() ? rows : gatherRows(rows, sortedRows, from, count), key);
+                release(mark);
+            }
+        }
+    }
+
+    /** Passes a batch of any size to {@code consumer} in chunks. */
+    public void forEachChunk(Batch rows, Consumer<Batch> consumer) {
+        long mark = getMark();
+        for (int from = 0; from < rows.getRowCount(); from += CHUNK_ROWS) {
+            consumer.accept(rows.getRowCount() <= CHUNK_ROWS ? rows : copyChunk(rows, from));
+            release(mark);
+        }
+    }
+
+    private Batch copyChunk(Batch rows, int from) {
+        Batch chunk = allocateBatch(rows.getColumnCount());
+        Batches.appendRange(rows, from, Math.min(CHUNK_ROWS, rows.getRowCount() - from), chunk);
+        return chunk;
+    }
+}

@@ -1,0 +1,33 @@
+package dev.lockstep.dataflow.runtime;
+
+import dev.lockstep.core.Batch;
+
+/** An update is a row of weight -1 followed by a row of weight 1. Operators keep such pairs adjacent where they can. */
+public final class Updates {
+    private Updates() {}
+
+    /** Returns a chunk without measures, less the adjacent pairs of rows that cancel. */
+    public static Batch dropUnchanged(Batch rows, Scratch scratch) {
+        int rowCount = rows.getRowCount();
+        long[] weights = rows.getWeights();
+        long[] differences = scratch.allocateColumn();
+        for (int row = 0; row < rowCount - 1; row++) {
+            differences[row] = weights[row] + weights[row + 1];
+        }
+        for (long[] column : rows.getColumns()) {
+            for (int row = 0; row < rowCount - 1; row++) {
+                differences[row] |= column[row] ^ column[row + 1];
+            }
+        }
+        int[] selection = scratch.allocateIndexes();
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (differences[row] == 0 && row + 1 < rowCount) {
+                row++;
+            } else {
+                selection[count++] = row;
+            }
+        }
+        return scratch.selectRows(rows, selection, count);
+    }
+}

@@ -1,0 +1,206 @@
+package dev.lockstep.dataflow.sink;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.operator.AggregateOperator;
+import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.read.ShardReader;
+import dev.lockstep.dataflow.read.ViewSource;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.Updates;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.plan.physical.Distribution;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.TableLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the consolidated deltas of a family of views, and stores their rows unless an aggregate's state serves the
+ * reads. An aggregate emits each group once, so if the views show all of its keys the deltas need no consolidation.
+ */
+public final class SinkOperator extends StreamOperator implements ViewMapper.Receiver {
+    private final Operator.Sink sink;
+    private final ViewMapper mapper;
+    private final DeltaCodec codec;
+    private final List<DeltaWriter> writers;
+    private final List<ViewRows> storedViews = new ArrayList<>();
+    private final int[] viewColumns;
+    private final int[] storedColumns;
+    /** The stored columns followed by the route index, or null if the input is consolidated. */
+    private final @Nullable RowAccumulator pendingRows;
+
+    private boolean isPublishing;
+    private boolean hasOutput;
+
+    /** @param storesRows whether the views are read later, which the result of an ad hoc query is not */
+    public SinkOperator(OperatorContext context, Operator.Sink sink, DeltaCodec codec, boolean storesRows) {
+        super(context);
+        this.sink = sink;
+        this.codec = codec;
+        writers = sink.routes().stream()
+                .map(route -> new DeltaWriter(route.viewId()))
+                .toList();
+        List<Expression> columns = new ArrayList<>(sink.expressions());
+        if (storesRows && !sink.readsInputState()) {
+            Distribution distribution = addDistributionColumns(context.getInput(0), columns);
+            Arrangement.Shape shape = new Arrangement.Shape(columns.size(), 0, distribution);
+            for (Operator.Route route : sink.routes()) {
+                storedViews.add(new ViewRows(context, route.viewId(), shape, sink.uniqueKey()));
+            }
+        }
+        mapper = new ViewMapper(context, sink, columns);
+        viewColumns = Batches.listRange(0, sink.expressions().size());
+        storedColumns = Batches.listRange(0, columns.size());
+        pendingRows = isInputConsolidated() ? null : context.createAccumulator(columns.size() + 1, 0);
+    }
+
+    /** A restore into another shard count places a row by the input's distribution, whose columns are therefore stored. */
+    private static Distribution addDistributionColumns(PhysicalNode input, List<Expression> columns) {
+        List<Integer> positions = new ArrayList<>();
+        for (int column : input.distribution().columns()) {
+            if (findReference(columns, column) < 0) {
+                columns.add(new Expression.ColumnReference(column, input.valueTypes().get(column)));
+            }
+            positions.add(findReference(columns, column));
+        }
+        return new Distribution(input.distribution().hashed(), positions);
+    }
+
+    private static int findReference(List<Expression> expressions, int inputColumn) {
+        return Iterables.indexOf(
+                expressions,
+                expression -> expression instanceof Expression.ColumnReference column && column.index() == inputColumn);
+    }
+
+    private boolean isInputConsolidated() {
+        PhysicalNode input = context.getInput(0);
+        return input.operator() instanceof Operator.Aggregate
+                && IntStream.range(0, context.getInputKeyCount())
+                        .allMatch(key -> sink.routeColumns().contains(key) || findReference(sink.expressions(), key) >= 0);
+    }
+
+    public List<Integer> getViewIds() {
+        return Lists.transform(sink.routes(), Operator.Route::viewId);
+    }
+
+    public boolean isPublishing() {
+        return isPublishing;
+    }
+
+    /** Makes the sink output deltas, which it does not while it is backfilled. */
+    public void startPublishing() {
+        isPublishing = true;
+    }
+
+    /** Makes the views readable; {@code input} is the operator that feeds this sink. */
+    public void registerViews(ShardReader reader, StreamOperator input) {
+        for (int route = 0; route < writers.size(); route++) {
+            ViewSource source = hasFailed() || input.hasFailed() ? createEmptySource() : createSource(route, input);
+            reader.setView(getViewIds().get(route), source);
+        }
+    }
+
+    /** Appends the timestamp's nonempty deltas. */
+    public void takeDeltas(List<ViewDelta> deltas) {
+        if (hasOutput) {
+            hasOutput = false;
+            List<ViewDelta> target = hasFailed() ? new ArrayList<>() : deltas;
+            writers.forEach(writer -> writer.takeDelta(target));
+        }
+    }
+
+    private ViewSource createEmptySource() {
+        RowTable table = context.getShard().store().openTable("empty", TableLayout.of(1, 0).withVersioning(true));
+        return new ViewSource(table, List.of(), _ -> new Batch(viewColumns.length));
+    }
+
+    private ViewSource createSource(int route, StreamOperator input) {
+        if (!sink.readsInputState()) {
+            return storedViews.get(route).createSource();
+        }
+        AggregateOperator aggregate = (AggregateOperator) input;
+        aggregate.enableVersioning();
+        return new ViewSource(
+                aggregate.getTable(),
+                listKeyPrefix(sink.routes().get(route)),
+                new AggregateViewReader(aggregate, mapper, route, viewColumns.length, scratch));
+    }
+
+    private List<Expression> listKeyPrefix(Operator.Route route) {
+        List<Expression> prefix = new ArrayList<>();
+        for (int key = 0; key < context.getInputKeyCount(); key++) {
+            int viewColumn = findReference(sink.expressions(), key);
+            if (sink.routeColumns().contains(key)) {
+                prefix.add(route.values().get(sink.routeColumns().indexOf(key)));
+            } else if (viewColumn >= 0) {
+                prefix.add(new Expression.ColumnReference(viewColumn, sink.expressions().get(viewColumn).type()));
+            } else {
+                break;
+            }
+        }
+        return prefix;
+    }
+
+    @Override
+    protected void accept(int inputIndex, Batch rows) {
+        mapper.mapRows(rows, this);
+    }
+
+    @Override
+    public void acceptRows(int route, Batch rows) {
+        if (pendingRows == null) {
+            publishRows(route, Updates.dropUnchanged(rows, scratch));
+            return;
+        }
+        long[][] columns = Arrays.copyOf(rows.getColumns(), storedColumns.length + 1);
+        columns[storedColumns.length] = scratch.allocateColumn();
+        Arrays.fill(columns[storedColumns.length], 0, rows.getRowCount(), route);
+        pendingRows.addRows(new Batch(columns, rows.getWeights(), rows.getRowCount()));
+    }
+
+    @Override
+    public void acceptError(int route, long errorWord, long weight) {
+        int viewId = route == ViewMapper.ALL_ROUTES ? ErrorCounts.ALL_VIEWS : sink.routes().get(route).viewId();
+        context.addViewError(viewId, errorWord, weight);
+    }
+
+    @Override
+    protected void flush() {
+        if (pendingRows != null && pendingRows.getSize() > 0) {
+            pendingRows.drain(this::publishPendingRows);
+        }
+    }
+
+    private void publishPendingRows(Batch chunk) {
+        int[] routes = scratch.allocateIndexes();
+        long[] routeColumn = chunk.getColumn(storedColumns.length);
+        for (int row = 0; row < chunk.getRowCount(); row++) {
+            routes[row] = (int) routeColumn[row];
+        }
+        Batch rows = Batches.projectColumns(chunk, storedColumns);
+        scratch.forEachRun(rows, routes, writers.size(), (run, route) -> publishRows(route, run));
+    }
+
+    private void publishRows(int route, Batch rows) {
+        if (!storedViews.isEmpty()) {
+            storedViews.get(route).addRows(rows);
+        }
+        if (isPublishing) {
+            hasOutput = true;
+            writers.get(route).addRows(Batches.projectColumns(rows, viewColumns), codec, pool);
+        }
+    }
+}

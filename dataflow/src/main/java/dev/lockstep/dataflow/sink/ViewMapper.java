@@ -1,0 +1,82 @@
+package dev.lockstep.dataflow.sink;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.physical.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Routes, filters and projects a sink's input. The same steps turn an aggregate's stored rows into a view's rows. */
+final class ViewMapper {
+    /** The route index of an error that belongs to every view of the sink. */
+    static final int ALL_ROUTES = -1;
+
+    private final Scratch scratch;
+    private final RouteTable routeTable;
+    private final int routeCount;
+    private final @Nullable ColumnEvaluator predicate;
+    private final ColumnEvaluator projection;
+    private final int[] viewColumns;
+
+    /** Receives the results of {@link #mapRows}. */
+    interface Receiver {
+        void acceptRows(int route, Batch rows);
+
+        void acceptError(int route, long errorWord, long weight);
+    }
+
+    /** @param columns the views' columns, followed by any that are only stored */
+    ViewMapper(OperatorContext context, Operator.Sink sink, List<Expression> columns) {
+        scratch = context.getShard().scratch();
+        routeTable = new RouteTable(context, sink);
+        routeCount = sink.routes().size();
+        predicate = sink.predicate().equals(Expressions.TRUE)
+                ? null
+                : new ColumnEvaluator(List.of(sink.predicate()), context);
+        projection = new ColumnEvaluator(columns, context);
+        viewColumns = Batches.listRange(0, sink.expressions().size());
+    }
+
+    void mapRows(Batch input, Receiver receiver) {
+        Batch rows = Batches.removeErrorRows(
+                input,
+                routeTable.getColumns(),
+                scratch,
+                (error, row) -> receiver.acceptError(ALL_ROUTES, error, input.getWeight(row)));
+        if (routeTable.getColumns().length == 0 && predicate == null) {
+            publishRows(0, projectRows(rows), receiver);
+            return;
+        }
+        int[] routes = scratch.allocateIndexes();
+        routeTable.findRoutes(rows, routeCount, routes);
+        if (predicate != null) {
+            applyPredicate(predicate.evaluate(rows)[0], rows, routes, receiver);
+        }
+        scratch.forEachRun(projectRows(rows), routes, routeCount, (run, route) -> publishRows(route, run, receiver));
+    }
+
+    private void applyPredicate(long[] results, Batch rows, int[] routes, Receiver receiver) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (Words.isError(results[row]) && routes[row] < routeCount) {
+                receiver.acceptError(routes[row], results[row], rows.getWeight(row));
+            }
+            routes[row] = results[row] == Words.TRUE ? routes[row] : routeCount;
+        }
+    }
+
+    private Batch projectRows(Batch rows) {
+        return new Batch(projection.evaluate(rows), rows.getWeights(), rows.getRowCount());
+    }
+
+    private void publishRows(int route, Batch rows, Receiver receiver) {
+        Batch valid = Batches.removeErrorRows(
+                rows, viewColumns, scratch, (error, row) -> receiver.acceptError(route, error, rows.getWeight(row)));
+        receiver.acceptRows(route, valid);
+    }
+}

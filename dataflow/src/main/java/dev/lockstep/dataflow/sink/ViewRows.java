@@ -1,0 +1,85 @@
+package dev.lockstep.dataflow.sink;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.DataType;
+import dev.lockstep.dataflow.read.ViewSource;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UniqueTable;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.TableLayout;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored rows of one view, readable at earlier timestamps. With a unique key an update is written in place; without
+ * one a stored row is the whole row and its weight.
+ */
+final class ViewRows {
+    private final Scratch scratch;
+    private final List<DataType> viewTypes;
+    private final int width;
+    private final @Nullable UniqueTable uniqueRows;
+    private final RowTable table;
+    private final int[] keyColumns;
+
+    /** @param shape the view's columns, followed by any others that its distribution refers to */
+    ViewRows(OperatorContext context, int viewId, Arrangement.Shape shape, List<Integer> uniqueKey) {
+        scratch = context.getShard().scratch();
+        viewTypes = context.getNode().valueTypes();
+        width = shape.valueCount();
+        String role = "view/" + viewId;
+        if (uniqueKey.isEmpty()) {
+            keyColumns = Batches.listRange(0, width);
+            uniqueRows = null;
+            TableLayout layout = TableLayout.of(width, 1)
+                    .withPartitioning(OperatorContext.derivePartitioning(shape.distribution(), keyColumns))
+                    .withVersioning(true);
+            table = context.openTable(role, layout);
+        } else {
+            keyColumns = Stream.concat(uniqueKey.stream(), shape.distribution().columns().stream())
+                    .distinct()
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            uniqueRows = new UniqueTable(context, role, shape, keyColumns, true);
+            table = uniqueRows.getTable();
+        }
+    }
+
+    /** Applies a chunk of a consolidated delta. */
+    void addRows(Batch delta) {
+        if (uniqueRows != null) {
+            uniqueRows.addRows(delta);
+            return;
+        }
+        int[] rows = scratch.allocateIndexes();
+        table.findOrInsertAll(delta.getColumns(), delta.getRowCount(), rows);
+        for (int index = 0; index < delta.getRowCount(); index++) {
+            long weight = Math.addExact(table.get(rows[index], width), delta.getWeight(index));
+            if (weight == 0) {
+                table.remove(rows[index]);
+            } else {
+                table.set(rows[index], width, weight);
+            }
+        }
+    }
+
+    ViewSource createSource() {
+        List<Expression> keyPrefix = Arrays.stream(keyColumns)
+                .takeWhile(column -> column < viewTypes.size())
+                .<Expression>mapToObj(column -> new Expression.ColumnReference(column, viewTypes.get(column)))
+                .toList();
+        return new ViewSource(table, keyPrefix, this::toViewRows);
+    }
+
+    private Batch toViewRows(Batch stored) {
+        long[][] columns = new long[viewTypes.size()][];
+        Arrays.setAll(columns, column -> stored.getColumn(uniqueRows == null ? column : uniqueRows.getTableColumn(column)));
+        return new Batch(columns, uniqueRows == null ? stored.getColumn(width) : stored.getWeights(), stored.getRowCount());
+    }
+}
