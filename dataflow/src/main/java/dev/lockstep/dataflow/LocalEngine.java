@@ -54,7 +54,8 @@ public final class LocalEngine implements AutoCloseable {
         StepOutput[] outputs = new StepOutput[shards.size()];
         int[] stageCounts = new int[shards.size()];
         forEachShard(index -> {
-            stageCounts[index] = shards.get(index).beginStep(new StepInput(timestamp, assignSegments(segments, index), catalog));
+            stageCounts[index] =
+                    shards.get(index).beginStep(new StepInput(timestamp, assignSegments(segments, index), catalog));
             runStage(index, 0);
         });
         for (int nextStage = 1; nextStage < stageCounts[0]; nextStage++) {

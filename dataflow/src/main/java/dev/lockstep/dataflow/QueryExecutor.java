@@ -86,7 +86,8 @@ public final class QueryExecutor implements AutoCloseable {
         }
         List<ViewError> errors = ViewErrors.listErrors(graph, context.errors());
         if (!errors.isEmpty()) {
-            throw new LockstepException(errors.getFirst().code(), errors.getFirst().getMessage());
+            throw new LockstepException(
+                    errors.getFirst().code(), errors.getFirst().getMessage());
         }
         SinkOperator sink = graph.getSinks().getFirst();
         List<ViewDelta> deltas = new ArrayList<>();

@@ -20,7 +20,8 @@ import java.util.TreeMap;
  * @param relationSizeBytes by table or view id; a view's size includes the operators that it shares with other views
  * @param operators the operators of the active plan and of a running backfill
  */
-public record ShardStatistics(long sizeBytes, Map<Integer, Long> relationSizeBytes, List<OperatorStatistics> operators) {
+public record ShardStatistics(
+        long sizeBytes, Map<Integer, Long> relationSizeBytes, List<OperatorStatistics> operators) {
     /**
      * The state of one operator.
      *

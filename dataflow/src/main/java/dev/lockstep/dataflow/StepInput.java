@@ -10,4 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param segments this shard's share of the timestamp's segments; each is given to exactly one shard
  * @param catalog the catalog that is set at this timestamp, before its transactions; the same on all shards
  */
-public record StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog) {}
+public record StepInput(
+        long timestamp,
+        List<InputSegment> segments,
+        @Nullable Catalog catalog) {}

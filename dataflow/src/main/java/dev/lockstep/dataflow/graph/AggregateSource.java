@@ -21,7 +21,10 @@ final class AggregateSource extends BackfillSource {
         @Override
         protected void accept(int inputIndex, Batch rows) {
             RowTable table = aggregate.getTable();
-            emit(inputIndex == 0 ? selectScannedRows(rows, row -> table.getPosition(rows.copyRow(row)), scratch) : rows);
+            emit(
+                    inputIndex == 0
+                            ? selectScannedRows(rows, row -> table.getPosition(rows.copyRow(row)), scratch)
+                            : rows);
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The connected operators of a plan, or of the part of one that is being backfilled. */
 public final class Graph {
@@ -42,7 +43,10 @@ public final class Graph {
      * @param sourceIds the nodes that the caller feeds instead of their inputs
      */
     public Graph(
-            PhysicalPlan plan, NavigableMap<Integer, StreamOperator> operators, Set<Integer> sourceIds, boolean isBackfill) {
+            PhysicalPlan plan,
+            NavigableMap<Integer, StreamOperator> operators,
+            Set<Integer> sourceIds,
+            boolean isBackfill) {
         this.plan = plan;
         this.operators = operators;
         this.sourceIds = sourceIds;
@@ -80,7 +84,8 @@ public final class Graph {
         if (!operator.getContext().getTables().isEmpty()) {
             statefulOperators.add(operator);
         }
-        if (node.operator() instanceof Operator.Scan scan && !operator.getConsumers().isEmpty()) {
+        if (node.operator() instanceof Operator.Scan scan
+                && !operator.getConsumers().isEmpty()) {
             getFeed(scan.tableId()).addScan(operator, scan);
         } else if (operator instanceof ExchangeOperator exchange) {
             int channel = Section.FIRST_EXCHANGE + GRAPH_COUNT * node.id() + (isBackfill ? 1 : 0);
@@ -123,7 +128,9 @@ public final class Graph {
     }
 
     List<Integer> getInputIds(int nodeId) {
-        return sourceIds.contains(nodeId) ? List.of() : getConnectedInputs(plan.nodes().get(nodeId));
+        return sourceIds.contains(nodeId)
+                ? List.of()
+                : getConnectedInputs(plan.nodes().get(nodeId));
     }
 
     public List<SinkOperator> getSinks() {
@@ -162,5 +169,4 @@ public final class Graph {
             sendersByStage.get(stage).forEach(ExchangeOperator::finishSending);
         }
     }
-
-    }
+}

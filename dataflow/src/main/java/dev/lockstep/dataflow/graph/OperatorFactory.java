@@ -74,7 +74,8 @@ public final class OperatorFactory {
             case TABLE -> {
                 Operator.Scan scan = (Operator.Scan) context.getInput(1).operator();
                 KeyedTable table = (KeyedTable) requireNonNull(tables).getTable(scan.tableId());
-                int[] columns = scan.columns().stream().mapToInt(table::getStoredColumn).toArray();
+                int[] columns =
+                        scan.columns().stream().mapToInt(table::getStoredColumn).toArray();
                 yield LookupJoin.createOnTable(context, join, table.getRows(), columns);
             }
         };

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.graph;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.read.ShardReader;
@@ -13,7 +14,6 @@ import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanCodec;
@@ -70,7 +70,9 @@ public final class PlanManager {
 
     /** Returns the active graph, followed by the backfill's if there is one. */
     public List<Graph> getGraphs() {
-        return pending == null ? List.of(active) : List.of(active, pending.backfill().getGraph());
+        return pending == null
+                ? List.of(active)
+                : List.of(active, pending.backfill().getGraph());
     }
 
     public boolean isBackfilling() {
@@ -89,7 +91,8 @@ public final class PlanManager {
             return;
         }
         abandonBackfill();
-        Backfill backfill = new Backfill(decodePlan(catalog), indexByStateName(active), factory, tables, shard.scratch());
+        Backfill backfill =
+                new Backfill(decodePlan(catalog), indexByStateName(active), factory, tables, shard.scratch());
         pending = new Pending(catalog, backfill);
         if (backfill.getGraph().getOperators().isEmpty()) {
             switchPlan();
@@ -142,7 +145,8 @@ public final class PlanManager {
 
     /** Releases the constants of the dropped operators that no read can reach anymore. */
     public void releaseRetiredOperators() {
-        while (!retired.isEmpty() && retired.getFirst().timestamp() < shard.store().getHorizon()) {
+        while (!retired.isEmpty()
+                && retired.getFirst().timestamp() < shard.store().getHorizon()) {
             retired.removeFirst().context().releaseConstants();
         }
     }
@@ -150,14 +154,16 @@ public final class PlanManager {
     public PlanState getState() {
         return pending == null
                 ? new PlanState(activeCatalog, null, List.of())
-                : new PlanState(activeCatalog, pending.catalog(), pending.backfill().getCursors());
+                : new PlanState(
+                        activeCatalog, pending.catalog(), pending.backfill().getCursors());
     }
 
     /** Rebuilds the operators over restored tables. Cursors belong to one shard count, so rescaling restarts a backfill. */
     public void restoreState(PlanState state, boolean isRescaled) {
         Catalog pendingCatalog = state.pendingCatalog();
-        List<Catalog> catalogs =
-                pendingCatalog == null ? List.of(state.activeCatalog()) : List.of(state.activeCatalog(), pendingCatalog);
+        List<Catalog> catalogs = pendingCatalog == null
+                ? List.of(state.activeCatalog())
+                : List.of(state.activeCatalog(), pendingCatalog);
         tables.setCatalogs(catalogs);
         PhysicalPlan plan = decodePlan(state.activeCatalog());
         connectPlan(state.activeCatalog(), plan, node -> factory.createOperator(plan, node, node.fingerprint()));
@@ -172,7 +178,8 @@ public final class PlanManager {
         }
     }
 
-    private void connectPlan(Catalog catalog, PhysicalPlan plan, Function<PhysicalNode, StreamOperator> operatorSource) {
+    private void connectPlan(
+            Catalog catalog, PhysicalPlan plan, Function<PhysicalNode, StreamOperator> operatorSource) {
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         plan.nodes().forEach(node -> operators.put(node.id(), operatorSource.apply(node)));
         active = new Graph(plan, operators, Set.of(), false);
@@ -180,7 +187,8 @@ public final class PlanManager {
         operators.forEach((id, operator) -> {
             if (operator instanceof SinkOperator sink && !sink.isPublishing()) {
                 sink.startPublishing();
-                sink.registerViews(reader, active.getOperator(active.getInputIds(id).getFirst()));
+                sink.registerViews(
+                        reader, active.getOperator(active.getInputIds(id).getFirst()));
             }
         });
     }
@@ -209,7 +217,9 @@ public final class PlanManager {
 
     private static Map<String, StreamOperator> indexByStateName(Graph graph) {
         Map<String, StreamOperator> operators = new LinkedHashMap<>();
-        graph.getOperators().values().forEach(operator -> operators.put(operator.getContext().getStateName(), operator));
+        graph.getOperators()
+                .values()
+                .forEach(operator -> operators.put(operator.getContext().getStateName(), operator));
         return operators;
     }
 

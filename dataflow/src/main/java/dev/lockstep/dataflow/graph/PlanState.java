@@ -29,7 +29,9 @@ public record PlanState(Catalog activeCatalog, @Nullable Catalog pendingCatalog,
         ByteReader reader = new ByteReader(bytes);
         reader.checkVersion("plan state", FORMAT_VERSION);
         return new PlanState(
-                readCatalog(reader), reader.readNullable(PlanState::readCatalog), reader.readList(ByteReader::readLong));
+                readCatalog(reader),
+                reader.readNullable(PlanState::readCatalog),
+                reader.readList(ByteReader::readLong));
     }
 
     private static Catalog readCatalog(ByteReader reader) {

@@ -30,7 +30,8 @@ public final class ViewErrors {
         List<ViewError> errors = new ArrayList<>();
         for (StreamOperator operator : graph.getOperators().values()) {
             if (!operator.hasFailed()) {
-                for (ErrorCounts.Entry entry : entriesByOwner.getOrDefault(operator.getContext().getOwner(), List.of())) {
+                for (ErrorCounts.Entry entry :
+                        entriesByOwner.getOrDefault(operator.getContext().getOwner(), List.of())) {
                     Set<Integer> viewIds = entry.viewId() == ErrorCounts.ALL_VIEWS
                             ? findDependentViews(operator, sink -> !sink.hasFailed())
                             : Set.of(entry.viewId());

@@ -48,7 +48,9 @@ abstract class JoinOperator extends StreamOperator {
         leftCount = context.getInput(0).valueTypes().size();
         rightCount = context.getInput(1).valueTypes().size();
         measureCount = context.getInput(0).measureTypes().size();
-        residual = join.residual().equals(Expressions.TRUE) ? null : new ColumnEvaluator(List.of(join.residual()), context);
+        residual = join.residual().equals(Expressions.TRUE)
+                ? null
+                : new ColumnEvaluator(List.of(join.residual()), context);
         int firstMeasure = leftCount + rightCount;
         outputColumns = Ints.concat(
                 Ints.toArray(join.outputColumns()), Batches.listRange(firstMeasure, firstMeasure + measureCount));

@@ -70,8 +70,8 @@ public final class MultimapJoin extends JoinOperator {
             forEachPair(right, rows, leftKeys, (rightRows, leftIndexes, count) -> {
                 Batch rightChunk = right.readRows(rightRows, count);
                 Batch leftChunk = scratch.gatherRows(rows, leftIndexes, 0, count);
-                joinPairs(leftChunk, rightChunk).forEach(
-                        index -> matchWeights[leftIndexes[index]] += rightChunk.getWeight(index));
+                joinPairs(leftChunk, rightChunk)
+                        .forEach(index -> matchWeights[leftIndexes[index]] += rightChunk.getWeight(index));
             });
         } else {
             markNonemptyGroups(rows, leftKeys, matchWeights);

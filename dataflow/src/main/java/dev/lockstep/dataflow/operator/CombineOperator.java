@@ -78,12 +78,11 @@ public final class CombineOperator extends StreamOperator {
         for (int index = 0; index < measures.size(); index++) {
             Measure measure = measures.get(index);
             long[] conditions = measure.condition().equals(Expressions.TRUE) ? null : evaluated[next++];
-            long[] terms =
-                    switch (measure.term()) {
-                        case Measure.Weight _ -> rows.getWeights();
-                        case Measure.InputMeasure(int input) -> rows.getColumn(inputValueCount + input);
-                        case Measure.Value(Expression value) -> multiplyValues(evaluated[next++], value.type(), rows);
-                    };
+            long[] terms = switch (measure.term()) {
+                case Measure.Weight _ -> rows.getWeights();
+                case Measure.InputMeasure(int input) -> rows.getColumn(inputValueCount + input);
+                case Measure.Value(Expression value) -> multiplyValues(evaluated[next++], value.type(), rows);
+            };
             columns[keyCount + index] = conditions == null ? terms : applyConditions(terms, conditions, rows);
         }
         return new Batch(columns, rows.getWeights(), rows.getRowCount());

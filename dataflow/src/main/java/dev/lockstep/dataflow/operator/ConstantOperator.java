@@ -24,7 +24,11 @@ public final class ConstantOperator extends StreamOperator {
         }
         Batch rows = new Batch(context.getNode().valueTypes().size());
         for (List<Expression> row : cells) {
-            rows.appendRow(row.stream().mapToLong(cell -> Evaluator.evaluateConstant(cell, pool)).toArray(), 1);
+            rows.appendRow(
+                    row.stream()
+                            .mapToLong(cell -> Evaluator.evaluateConstant(cell, pool))
+                            .toArray(),
+                    1);
         }
         scratch.forEachChunk(rows, this::emit);
     }

@@ -80,7 +80,7 @@ final class Partition {
     List<long[]> listRows(RowOrdering ordering) {
         List<long[]> rows = new ArrayList<>();
         forEachRow((words, weight) -> appendCopies(rows, words.clone(), weight));
-rows.sort(ordering);
+        rows.sort(ordering);
         return rows;
     }
 

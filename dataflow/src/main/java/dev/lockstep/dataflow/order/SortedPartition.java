@@ -80,7 +80,8 @@ final class SortedPartition {
 
     /** Applies sorted changes by rewriting the rows from the first change on. */
     void applyChanges(List<Change> changes) {
-        int[] indexes = changes.stream().mapToInt(change -> findRow(change.row())).toArray();
+        int[] indexes =
+                changes.stream().mapToInt(change -> findRow(change.row())).toArray();
         int first = indexes[0];
         List<long[]> tail = new ArrayList<>(rows.subList(first, rows.size()));
         rows.subList(first, rows.size()).clear();

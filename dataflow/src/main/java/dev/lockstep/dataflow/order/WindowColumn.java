@@ -81,7 +81,9 @@ final class WindowColumn {
     private IntToLongFunction createDenseRank(SortedPartition rows, int from) {
         SortedPartition.Prefix prefix = findPrefix(rows, from);
         long groupCount = prefix.count()
-                + IntStream.range(prefix.length(), from).filter(rows::isFirstPeer).count();
+                + IntStream.range(prefix.length(), from)
+                        .filter(rows::isFirstPeer)
+                        .count();
         rows.getPrefixes().put(this, new SortedPartition.Prefix(from, 0, groupCount));
         long[] rank = {groupCount};
         return row -> rows.isFirstPeer(row) ? ++rank[0] : rank[0];

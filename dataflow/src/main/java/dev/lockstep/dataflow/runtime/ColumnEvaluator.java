@@ -38,7 +38,8 @@ public final class ColumnEvaluator {
                 computed.add(expressions.get(index));
             }
         }
-        kernel = KernelCompiler.interpret(Expressions.TRUE, computed, context.getShard().getPool());
+        kernel = KernelCompiler.interpret(
+                Expressions.TRUE, computed, context.getShard().getPool());
     }
 
     /** Returns the columns, which are those of {@code rows} or scratch arrays. */
@@ -56,7 +57,8 @@ public final class ColumnEvaluator {
         if (interpretedRowCount < COMPILE_THRESHOLD_ROWS) {
             interpretedRowCount += rows.getRowCount();
             if (interpretedRowCount >= COMPILE_THRESHOLD_ROWS) {
-                kernel = KernelCompiler.compile(Expressions.TRUE, computed, context.getShard().getPool());
+                kernel = KernelCompiler.compile(
+                        Expressions.TRUE, computed, context.getShard().getPool());
                 context.addCleanup(kernel::close);
             }
         }

@@ -12,7 +12,8 @@ public final class UniqueTable {
     private final int[] keyColumns;
     private final int[] storedColumns;
 
-    public UniqueTable(OperatorContext context, String role, Arrangement.Shape shape, int[] keyColumns, boolean isVersioned) {
+    public UniqueTable(
+            OperatorContext context, String role, Arrangement.Shape shape, int[] keyColumns, boolean isVersioned) {
         this.scratch = context.getShard().scratch();
         this.keyColumns = keyColumns;
         this.storedColumns = Arrangement.moveToFront(keyColumns, shape.valueCount());

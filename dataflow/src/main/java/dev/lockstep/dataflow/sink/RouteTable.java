@@ -28,7 +28,8 @@ final class RouteTable {
         Arrays.fill(slots, routeCount);
         for (int route = 0; route < routeCount; route++) {
             for (int column = 0; column < columns.length; column++) {
-                long word = Evaluator.evaluateConstant(sink.routes().get(route).values().get(column), pool);
+                long word = Evaluator.evaluateConstant(
+                        sink.routes().get(route).values().get(column), pool);
                 pool.retain(word);
                 context.addCleanup(() -> pool.release(word));
                 routeWords[column][route] = word;

@@ -72,7 +72,8 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         List<Integer> positions = new ArrayList<>();
         for (int column : input.distribution().columns()) {
             if (findReference(columns, column) < 0) {
-                columns.add(new Expression.ColumnReference(column, input.valueTypes().get(column)));
+                columns.add(new Expression.ColumnReference(
+                        column, input.valueTypes().get(column)));
             }
             positions.add(findReference(columns, column));
         }
@@ -89,7 +90,8 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         PhysicalNode input = context.getInput(0);
         return input.operator() instanceof Operator.Aggregate
                 && IntStream.range(0, context.getInputKeyCount())
-                        .allMatch(key -> sink.routeColumns().contains(key) || findReference(sink.expressions(), key) >= 0);
+                        .allMatch(key ->
+                                sink.routeColumns().contains(key) || findReference(sink.expressions(), key) >= 0);
     }
 
     public List<Integer> getViewIds() {
@@ -123,7 +125,9 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     }
 
     private ViewSource createEmptySource() {
-        RowTable table = context.getShard().store().openTable("empty", TableLayout.of(1, 0).withVersioning(true));
+        RowTable table = context.getShard()
+                .store()
+                .openTable("empty", TableLayout.of(1, 0).withVersioning(true));
         return new ViewSource(table, List.of(), _ -> new Batch(viewColumns.length));
     }
 
@@ -146,7 +150,8 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
             if (sink.routeColumns().contains(key)) {
                 prefix.add(route.values().get(sink.routeColumns().indexOf(key)));
             } else if (viewColumn >= 0) {
-                prefix.add(new Expression.ColumnReference(viewColumn, sink.expressions().get(viewColumn).type()));
+                prefix.add(new Expression.ColumnReference(
+                        viewColumn, sink.expressions().get(viewColumn).type()));
             } else {
                 break;
             }
@@ -173,7 +178,9 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     @Override
     public void acceptError(int route, long errorWord, long weight) {
-        int viewId = route == ViewMapper.ALL_ROUTES ? ErrorCounts.ALL_VIEWS : sink.routes().get(route).viewId();
+        int viewId = route == ViewMapper.ALL_ROUTES
+                ? ErrorCounts.ALL_VIEWS
+                : sink.routes().get(route).viewId();
         context.addViewError(viewId, errorWord, weight);
     }
 

@@ -79,7 +79,9 @@ final class ViewRows {
 
     private Batch toViewRows(Batch stored) {
         long[][] columns = new long[viewTypes.size()][];
-        Arrays.setAll(columns, column -> stored.getColumn(uniqueRows == null ? column : uniqueRows.getTableColumn(column)));
-        return new Batch(columns, uniqueRows == null ? stored.getColumn(width) : stored.getWeights(), stored.getRowCount());
+        Arrays.setAll(
+                columns, column -> stored.getColumn(uniqueRows == null ? column : uniqueRows.getTableColumn(column)));
+        return new Batch(
+                columns, uniqueRows == null ? stored.getColumn(width) : stored.getWeights(), stored.getRowCount());
     }
 }

@@ -1,0 +1,171 @@
+package dev.lockstep.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two replicas of every shard. Each receiver takes each payload from a random replica, sometimes through a combining relay,
+ * and the replicas' outputs must have equal checksums.
+ */
+final class ReplicatedEngine implements AutoCloseable {
+    private static final int REPLICA_COUNT = 2;
+
+    private final Random random;
+    private final PayloadCombiner combiner = new PayloadCombiner();
+    private final List<List<Shard>> replicas = new ArrayList<>();
+    private ShardConfiguration configuration;
+
+    ReplicatedEngine(ShardConfiguration configuration, Random random) {
+        this.configuration = configuration;
+        this.random = random;
+        for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+            replicas.add(createShards(Shard::new));
+        }
+    }
+
+    List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
+        int shardCount = configuration.shardCount();
+        int stageCount = 0;
+        for (int index = 0; index < shardCount; index++) {
+            List<InputSegment> assigned = new ArrayList<>();
+            for (int order = index; order < segments.size(); order += shardCount) {
+                assigned.add(new InputSegment(order, segments.get(order), 0));
+            }
+            for (List<Shard> shards : replicas) {
+                stageCount = shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog));
+            }
+        }
+        runStages(stageCount);
+        List<List<StepOutput>> outputs = replicas.stream()
+                .map(shards -> shards.stream()
+                        .map(shard -> StepOutput.decode(shard.finishStep().encode()))
+                        .toList())
+                .toList();
+        assertThat(summarizeOutputs(outputs.getFirst())).isEqualTo(summarizeOutputs(outputs.getLast()));
+        return outputs.get(random.nextInt(REPLICA_COUNT));
+    }
+
+    private static List<List<Long>> summarizeOutputs(List<StepOutput> outputs) {
+        return outputs.stream()
+                .map(output -> List.of(output.getChecksum(), output.activeCatalogVersion()))
+                .toList();
+    }
+
+    private void runStages(int stageCount) {
+        List<List<byte[] @Nullable []>> outboxes = List.of();
+        for (int stage = 0; stage < stageCount; stage++) {
+            List<List<byte[] @Nullable []>> sent = new ArrayList<>();
+            for (int index = 0; index < configuration.shardCount(); index++) {
+                sent.add(new ArrayList<>());
+                for (List<Shard> shards : replicas) {
+                    sent.getLast().add(shards.get(index).runStage(stage, collectInbox(outboxes, index)));
+                }
+            }
+            outboxes = sent;
+        }
+    }
+
+    private List<byte[]> collectInbox(List<List<byte[] @Nullable []>> outboxes, int destination) {
+        List<byte[]> inbox = new ArrayList<>();
+        for (List<byte[] @Nullable []> copies : outboxes) {
+            byte[] payload = copies.get(random.nextInt(REPLICA_COUNT))[destination];
+            if (payload != null) {
+                inbox.add(payload);
+            }
+        }
+        Collections.shuffle(inbox, random);
+        return random.nextBoolean() ? List.of(combiner.combine(inbox)) : inbox;
+    }
+
+    /** Restores one replica from the other's checkpoint, or both if the shard count changes. */
+    void restoreFromCheckpoint(int shardCount) {
+        List<byte[]> parts = new ArrayList<>();
+        List<CheckpointManifest> manifests = new ArrayList<>();
+        for (Shard shard : replicas.getFirst()) {
+            List<byte[]> locators = new ArrayList<>();
+            CheckpointWriter writer = shard.beginCheckpoint(null);
+            while (!writer.isComplete()) {
+                for (byte[] part : writer.writeSlice()) {
+                    locators.add(Ints.toByteArray(parts.size()));
+                    parts.add(part);
+                }
+            }
+            manifests.add(writer.finish(locators));
+        }
+        int firstReplica = shardCount == configuration.shardCount() ? 1 : 0;
+        configuration = ShardConfiguration.of(0, shardCount)
+                .withLimits(configuration.limits())
+                .withBackfillRowsPerStep(configuration.backfillRowsPerStep());
+        for (int replica = firstReplica; replica < REPLICA_COUNT; replica++) {
+            replicas.get(replica).forEach(Shard::close);
+            replicas.set(replica, createShards(shardConfiguration -> {
+                ShardRestorer restorer = new ShardRestorer(shardConfiguration, manifests);
+                restorer.getParts().forEach(part -> restorer.acceptPart(parts.get(Ints.fromByteArray(part.locator()))));
+                return restorer.finish();
+            }));
+        }
+        Collections.shuffle(replicas, random);
+    }
+
+    /** Reads a view with two columns from a random replica. */
+    Multiset<List<Long>> readView(int viewId, long timestamp, ValuePool pool) {
+        Batch rows = new Batch(2);
+        for (Shard shard : getShards()) {
+            ReadRequest request =
+                    new ReadRequest(viewId, timestamp, Expressions.TRUE, List.of(0, 1), ReadRequest.START);
+            for (long position = ReadRequest.START; position != ReadPage.END; ) {
+                ReadPage page = shard.read(request.withPosition(position));
+                page.appendTo(rows, pool);
+                position = page.nextPosition();
+            }
+        }
+        Multiset<List<Long>> content = HashMultiset.create();
+        applyRows(rows, content);
+        return content;
+    }
+
+    static void applyRows(Batch rows, Multiset<List<Long>> content) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            List<Long> words = Longs.asList(rows.copyRow(row));
+            content.setCount(words, content.count(words) + Math.toIntExact(rows.getWeight(row)));
+        }
+    }
+
+    /** Returns the shards of a random replica. */
+    List<Shard> getShards() {
+        return replicas.get(random.nextInt(REPLICA_COUNT));
+    }
+
+    private List<Shard> createShards(Function<ShardConfiguration, Shard> factory) {
+        return IntStream.range(0, configuration.shardCount())
+                .mapToObj(index -> factory.apply(configuration.withShardIndex(index)))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        replicas.forEach(shards -> shards.forEach(Shard::close));
+    }
+}
