@@ -192,7 +192,7 @@ record ReferenceOrdering(ReferenceEvaluator evaluator, ValuePool pool, List<Data
             return Boolean.compare(Words.isError(right), Words.isError(left));
         }
         if (left == Words.NULL || right == Words.NULL) {
-            return Boolean.compare(left == Words.NULL, right == Words.NULL) * (key.nullsFirst() ? -1 : 1);
+            return Boolean.compare((left == Words.NULL) != key.nullsFirst(), (right == Words.NULL) != key.nullsFirst());
         }
         int order = WordComparator.forType(key.expression().type()).compare(left, right, pool);
         return key.descending() ? -order : order;

@@ -37,7 +37,7 @@ abstract class BackfillSource {
 
     /** Returns an estimate of the rows that remain to be read. */
     final long getRemainingRowCount() {
-        return cursor == DONE ? 0 : (long) (getRowCount() * (1 - cursor / Math.max(1.0, getPositionLimit())));
+        return cursor == DONE ? 0 : (long) (getRowCount() * (1 - (double) cursor / Math.max(1, getPositionLimit())));
     }
 
     /** Chooses this timestamp's range, and returns whether it is the last. */

@@ -110,7 +110,7 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
     void updateSummary(Partition partition, Group group) {
         for (TopRows extremum : group.extrema) {
             if (extremum != null) {
-                extremum.applyChanges(partition, (words, weight) -> {});
+                extremum.applyChanges(partition, TopRows::ignoreChange);
             }
         }
         long[] newRow = computeRow(partition, group);

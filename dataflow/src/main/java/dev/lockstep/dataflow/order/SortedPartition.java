@@ -1,7 +1,7 @@
 package dev.lockstep.dataflow.order;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -11,7 +11,7 @@ final class SortedPartition {
     private final RowOrdering ordering;
     private final List<long[]> rows;
     /** By function, the aggregate of a prefix of the rows, so that appending does not read the whole partition. */
-    private final Map<WindowColumn, Prefix> prefixes = new IdentityHashMap<>();
+    private final Map<WindowColumn, Prefix> prefixes = new HashMap<>();
 
     /** The aggregate of the first {@code length} rows; {@code value} is not a handle. */
     record Prefix(int length, long value, long count) {}

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class TopRows {
     private static final int INITIAL_RESERVE = 8;
     private static final int ROWS_PER_RESERVED_ROW = 8;
-    private static final ObjLongConsumer<long[]> NO_LISTENER = (words, weight) -> {};
 
     private final RowOrdering ordering;
     private final long limit;
@@ -31,8 +30,8 @@ final class TopRows {
         this.limit = limit;
         this.selection = new TreeMap<>(ordering);
         this.reserve = new TreeMap<>(ordering);
-        partition.forEachRow((words, weight) -> addRow(words, weight, NO_LISTENER));
-        fillSelection(NO_LISTENER);
+        partition.forEachRow((words, weight) -> addRow(words, weight, TopRows::ignoreChange));
+        fillSelection(TopRows::ignoreChange);
     }
 
     long @Nullable [] getFirstRow() {
@@ -52,6 +51,9 @@ final class TopRows {
             bound = reserve.isEmpty() ? selection.lastKey() : reserve.lastKey();
         }
     }
+
+    /** A listener for callers that need only the selection. */
+    static void ignoreChange(long[] words, long weight) {}
 
     private void addRow(long[] words, long weight, ObjLongConsumer<long[]> listener) {
         if (bound != null && ordering.compare(words, bound) > 0) {
@@ -112,12 +114,12 @@ final class TopRows {
         bound = null;
         partition.forEachRow((words, weight) -> {
             if (lastSelected == null || ordering.compare(words, lastSelected) > 0) {
-                addRow(words, weight, NO_LISTENER);
+                addRow(words, weight, TopRows::ignoreChange);
             }
         });
     }
 
-    private static void addWeight(TreeMap<long[], Long> rows, long[] row, long weight) {
+    private static void addWeight(Map<long[], Long> rows, long[] row, long weight) {
         if (weight != 0) {
             rows.merge(row, weight, (sum, addend) -> sum + addend == 0 ? null : sum + addend);
         }

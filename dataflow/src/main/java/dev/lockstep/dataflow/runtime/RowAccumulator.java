@@ -192,7 +192,7 @@ public final class RowAccumulator {
     }
 
     private int getHomeSlot(long hash) {
-        return (int) (hash * MULTIPLIER >>> Integer.SIZE) >>> (Integer.numberOfLeadingZeros(slots.length) + 1);
+        return (int) ((hash * MULTIPLIER) >>> Integer.SIZE) >>> (Integer.numberOfLeadingZeros(slots.length) + 1);
     }
 
     private static long mix(long hash, long word) {
