@@ -1,7 +1,7 @@
 package dev.lockstep.optimizer;
 
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.Relation;
@@ -14,9 +14,6 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /** Collects the scans of an ad hoc query. */
 final class QueryScans implements StoredRelations {
@@ -40,12 +37,7 @@ final class QueryScans implements StoredRelations {
 
     @Override
     public Relation open(int relationId, List<Expression> predicates, List<Integer> columns, long rowLimit) {
-        Map<Integer, Literal> fixedValues = new TreeMap<>();
-        predicates.stream()
-                .map(ConstantEquality::match)
-                .filter(Objects::nonNull)
-                .forEach(equality -> fixedValues.putIfAbsent(equality.column().index(), equality.value()));
-        ScanRequest scan = new ScanRequest(relationId, Expressions.and(predicates), columns, fixedValues, rowLimit);
+        ScanRequest scan = new ScanRequest(relationId, Expressions.and(predicates), columns, rowLimit);
         if (!scans.contains(scan)) {
             scans.add(scan);
         }
@@ -58,8 +50,10 @@ final class QueryScans implements StoredRelations {
         if (!(stored instanceof CatalogTable table) || !table.definition().hasPrimaryKey()) {
             return List.of();
         }
+        List<Integer> fixedColumns = Scalars.mapAll(
+                ConstantEquality.listFixedColumns(Expressions.splitConjuncts(scan.filter())), ColumnReference::index);
         List<Integer> key = table.definition().primaryKey().stream()
-                .filter(column -> !scan.fixedValues().containsKey(column))
+                .filter(column -> !fixedColumns.contains(column))
                 .map(scan.columns()::indexOf)
                 .toList();
         return key.contains(-1) ? List.of() : List.of(key);

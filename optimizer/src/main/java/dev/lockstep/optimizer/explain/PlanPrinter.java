@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -50,12 +49,6 @@ public final class PlanPrinter {
     public static List<String> printQuery(QueryPlan query, Catalog catalog) {
         return new PlanPrinter(query.plan(), new OperatorFormatter(query.plan(), catalog, query.scans()), Map.of())
                 .printNodes(_ -> true);
-    }
-
-    /** Returns a short description of each node, by fingerprint, for profiles. */
-    public static Map<String, String> describeNodes(PhysicalPlan plan, Catalog catalog) {
-        OperatorFormatter formatter = new OperatorFormatter(plan, catalog, List.of());
-        return plan.nodes().stream().collect(Collectors.toMap(PhysicalNode::fingerprint, formatter::formatNode));
     }
 
     private List<String> printNodes(Predicate<BitSet> isSelected) {

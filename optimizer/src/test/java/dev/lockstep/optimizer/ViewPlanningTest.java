@@ -1,0 +1,202 @@
+package dev.lockstep.optimizer;
+
+import static dev.lockstep.optimizer.TestPlans.findNodes;
+import static dev.lockstep.optimizer.TestPlans.findOperators;
+import static dev.lockstep.optimizer.TestPlans.planViews;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.optimizer.explain.PlanPrinter;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The shapes of plans. The query module compares their results. */
+class ViewPlanningTest {
+    private static final String BY_REGION =
+            "SELECT region, sum(amount) FROM stores JOIN sales USING (store_id) GROUP BY region";
+
+    private static String[] createFamily(int size) {
+        return IntStream.range(0, size)
+                .mapToObj("SELECT store_id, sum(amount) FROM sales WHERE channel = 'c%d' GROUP BY store_id"::formatted)
+                .toArray(String[]::new);
+    }
+
+    private static List<String> listStateFingerprints(PhysicalPlan plan) {
+        return Stream.of(Operator.Aggregate.class, Operator.Join.class)
+                .flatMap(type -> findNodes(plan, type).stream())
+                .map(PhysicalNode::fingerprint)
+                .toList();
+    }
+
+    @Test
+    void storesOneSummedRowPerJoinKeyAndProbesTheDimension() {
+        PhysicalPlan plan = planViews(BY_REGION);
+
+        PhysicalNode join = findNodes(plan, Operator.Join.class).getFirst();
+        assertThat(((Operator.Join) join.operator()).rightAccess()).isEqualTo(Operator.RightAccess.TABLE);
+        assertThat(plan.getInput(join, 0).valueTypes()).containsExactly(DataType.INTEGER);
+        assertThat(plan.getInput(join, 0).measureTypes()).hasSize(1);
+    }
+
+    @Test
+    void groupsProductsBeforeJoiningTheirFactor() {
+        PhysicalPlan plan =
+                planViews("SELECT channel, sum(amount * rate) FROM sales JOIN rates USING (currency) GROUP BY channel");
+
+        PhysicalNode join = findNodes(plan, Operator.Join.class).getFirst();
+        assertThat(findNodes(plan, Operator.Aggregate.class).getFirst().id()).isLessThan(join.id());
+    }
+
+    @Test
+    void routesAFamilyFromOneAggregateWithoutACopy() {
+        PhysicalPlan plan = planViews(createFamily(3));
+
+        assertThat(findNodes(plan, Operator.Aggregate.class)).hasSize(1);
+        assertThat(findOperators(plan, Operator.Sink.class)).singleElement().satisfies(sink -> {
+            assertThat(sink.routes()).hasSize(3);
+            assertThat(sink.readsInputState()).isTrue();
+        });
+    }
+
+    @Test
+    void keepsStateWhenALargeFamilyGrows() {
+        assertThat(listStateFingerprints(planViews(createFamily(7))))
+                .isEqualTo(listStateFingerprints(planViews(createFamily(6))));
+    }
+
+    @Test
+    void keepsStateWhenAnUnrelatedViewIsAdded() {
+        PhysicalPlan extended = planViews(BY_REGION, "SELECT sold_at::date, count(*) FROM sales GROUP BY 1");
+
+        assertThat(listStateFingerprints(extended)).containsAll(listStateFingerprints(planViews(BY_REGION)));
+    }
+
+    @Test
+    void sharesAJoinAndItsExchange() {
+        PhysicalPlan plan = planViews(
+                BY_REGION,
+                "SELECT region, channel, count(*) FROM sales s, stores t WHERE t.store_id = s.store_id GROUP BY 1, 2",
+                "SELECT store_id, channel, sum(amount) FROM sales GROUP BY 1, 2");
+
+        assertThat(findNodes(plan, Operator.Join.class)).hasSize(1);
+        assertThat(findNodes(plan, Operator.Exchange.class))
+                .filteredOn(node -> node.stage() == 2)
+                .hasSize(1);
+    }
+
+    @Test
+    void doesNotShareAJoinThatWouldLoseItsFilter() {
+        PhysicalPlan plan = planViews(
+                BY_REGION, "SELECT sale_id, region FROM sales JOIN stores USING (store_id) WHERE amount > 1000");
+
+        assertThat(findNodes(plan, Operator.Join.class)).hasSize(2);
+    }
+
+    @Test
+    void rollsUpFromFinerPartialSums() {
+        PhysicalPlan plan = planViews(
+                "SELECT channel, sum(amount) FROM sales GROUP BY 1",
+                "SELECT channel, currency, sum(amount) FROM sales GROUP BY 1, 2");
+
+        assertThat(findNodes(plan, Operator.Scan.class)).hasSize(1);
+    }
+
+    @Test
+    void ordersCommaJoinsWithoutCrossProducts() {
+        PhysicalPlan plan = planViews("""
+                SELECT sale_id FROM stores t, buyers b, rates r, sales s
+                WHERE (s.store_id = t.store_id AND tier = 'a' OR s.store_id = t.store_id AND rate > 1)
+                  AND s.buyer_id = b.buyer_id AND s.currency = r.currency""");
+
+        assertThat(findOperators(plan, Operator.Join.class))
+                .hasSize(3)
+                .allMatch(join -> join.rightAccess() == Operator.RightAccess.TABLE);
+    }
+
+    @Test
+    void turnsARowNumberBoundIntoTopK() {
+        PhysicalPlan plan = planViews(
+                "SELECT sale_id FROM (SELECT *, row_number() OVER (PARTITION BY store_id ORDER BY amount) n FROM sales) s WHERE n = 2");
+
+        assertThat(findNodes(plan, Operator.Window.class)).isEmpty();
+        assertThat(findOperators(plan, Operator.TopK.class))
+                .singleElement()
+                .matches(topK -> topK.offset() == 1 && topK.limit() == 1);
+    }
+
+    @Test
+    void solvesComparisonsForNow() {
+        PhysicalPlan plan = planViews(
+                "SELECT count(*) FROM sales WHERE sold_at > now() - interval '1 hour' AND sold_at::date <= current_date");
+
+        assertThat(findOperators(plan, Operator.TemporalFilter.class))
+                .extracting(Operator.TemporalFilter::comparison)
+                .containsExactly(Operator.Comparison.LESS, Operator.Comparison.GREATER_OR_EQUAL);
+    }
+
+    @Test
+    void refusesOtherUsesOfNow() {
+        for (String query : List.of(
+                "SELECT now() - sold_at FROM sales",
+                "SELECT 1 FROM sales WHERE amount > 0 OR sold_at > now()",
+                "SELECT 1 FROM sales WHERE sold_at > now() - interval '1 month'")) {
+            assertThatThrownBy(() -> planViews(query))
+                    .isInstanceOfSatisfying(
+                            LockstepException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.FEATURE_NOT_SUPPORTED))
+                    .hasMessageContaining("now()");
+        }
+    }
+
+    @Test
+    void growsLinearlyWithStackedFullJoins() {
+        StringBuilder query = new StringBuilder("SELECT store_id, s0.region FROM stores s0");
+        for (int index = 1; index <= 30; index++) {
+            query.append(" FULL JOIN stores s%d USING (store_id)".formatted(index));
+        }
+
+        assertThat(findNodes(planViews(query.toString()), Operator.Join.class)).hasSize(60);
+    }
+
+    @Test
+    void survivesEncodingAndIsDeterministic() {
+        String[] queries = {
+            BY_REGION,
+            "SELECT store_id, min(amount), count(DISTINCT buyer_id) FROM sales WHERE sold_at < now() GROUP BY 1",
+            "SELECT lag(amount) OVER (ORDER BY sold_at) FROM sales UNION ALL SELECT 1.5 ORDER BY 1 LIMIT 3"
+        };
+        PhysicalPlan plan = planViews(queries);
+
+        assertThat(PhysicalPlanCodec.decode(PhysicalPlanCodec.encode(plan)))
+                .isEqualTo(plan)
+                .isEqualTo(planViews(queries));
+    }
+
+    @Test
+    void explainsExchangesSharingAndStateSize() {
+        Catalog catalog = TestPlans.createCatalog(createFamily(5));
+        PhysicalPlan plan = Optimizer.optimize(catalog);
+        Map<String, Long> stateBytes =
+                Map.of(findNodes(plan, Operator.Aggregate.class).getFirst().fingerprint(), 3L << 19);
+
+        assertThat(PlanPrinter.printView(
+                        plan, catalog, catalog.getRelation("v1").id(), stateBytes))
+                .containsExactly(
+                        "#0 stage 1: Scan sales (store_id, channel, amount) [shared by 5 views]",
+                        "#1 stage 1: Combine #0 hashed (store_id, channel) measures (sum(amount)) [shared by 5 views]",
+                        "#2 stage 2: Exchange #1 by (store_id, channel) [shared by 5 views]",
+                        "#3 stage 2: Aggregate #2 by (store_id, channel) [shared by 5 views] [state 1.5 MiB]",
+                        "#4 stage 2: Sink #3 v0 and 4 more, routed by (channel), read from the aggregate [shared by 5 views]");
+    }
+}
