@@ -115,6 +115,9 @@ public final class Binder {
             // Views, common tables and subqueries multiply each other's depth, which no single limit sees in advance.
             throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "statement is nested too deeply", error);
         }
+        if (context.readsSystemView() && parsed.syntax() instanceof SchemaChange) {
+            throw SqlErrors.createUnsupported("a system catalog in a definition");
+        }
         context.getReferencedRelationIds().forEach(id -> access.requireGrant(Privilege.READ, id));
         return access.attachTo(statement);
     }

@@ -19,6 +19,7 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
+import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -39,6 +40,7 @@ public final class BindingContext {
     private final Map<Integer, DataType> inferredParameterTypes = new HashMap<>();
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
+    private boolean readsSystemView;
     private int levelCount;
     private int tableReferenceCount;
     private int nestingDepth;
@@ -56,6 +58,10 @@ public final class BindingContext {
     /** Returns the relations that the statement's queries name directly. */
     public SortedSet<Integer> getReferencedRelationIds() {
         return referencedRelationIds;
+    }
+
+    public boolean readsSystemView() {
+        return readsSystemView;
     }
 
     /** Returns the type that the finished expressions gave a parameter; text if they gave none. */
@@ -127,6 +133,14 @@ public final class BindingContext {
         CatalogRelation relation = catalog.getRelation(name);
         referencedRelationIds.add(relation.id());
         return relation;
+    }
+
+    /** Binds the system view with that name, unless the catalog has such a relation. */
+    @Nullable
+    BoundQuery referenceSystemView(String name) {
+        BoundQuery view = catalog.findRelation(name) == null ? SystemViews.findRelation(name, this) : null;
+        readsSystemView |= view != null;
+        return view;
     }
 
     void countTableReference() {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 public record BoundQuery(LogicalPlan plan, List<String> names, List<Expression> outputs, List<SortKey> ordering) {
     /** Returns an unordered query with all columns of {@code plan}. */
-    static BoundQuery of(LogicalPlan plan, List<String> names) {
+    public static BoundQuery of(LogicalPlan plan, List<String> names) {
         return new BoundQuery(plan, names, Plans.getColumns(plan), List.of());
     }
 

@@ -42,9 +42,11 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Resolves the names and types of a scalar expression. Subqueries, aggregates and window functions become variables. */
 final class ExpressionBinder {
@@ -183,6 +185,11 @@ final class ExpressionBinder {
     }
 
     private static Expression bindScalarFunction(String name, List<Expression> arguments) {
+        Optional<Expression> serverConstant =
+                SystemViews.findFunctionValue(name).filter(_ -> arguments.isEmpty());
+        if (serverConstant.isPresent()) {
+            return serverConstant.get();
+        }
         DataType clockType = arguments.isEmpty() ? CLOCK_FUNCTION_TYPES.get(name) : null;
         return clockType == null
                 ? Calls.bindFunction(name, arguments)

@@ -74,6 +74,11 @@ final class FromBinder {
         if (commonTable != null) {
             return createItem(table.name(), commonTable, List.of());
         }
+        String alias = table.name().substring(table.name().indexOf('.') + 1);
+        BoundQuery systemView = scope.context().referenceSystemView(table.name());
+        if (systemView != null) {
+            return createItem(alias, systemView, List.of());
+        }
         CatalogRelation relation = scope.context().referenceRelation(table.name());
         LogicalPlan plan = switch (relation) {
             case CatalogTable _ -> new TableScan(relation.id(), relation.getColumnTypes());
@@ -82,7 +87,7 @@ final class FromBinder {
         List<Integer> primaryKey =
                 relation instanceof CatalogTable base ? base.definition().primaryKey() : List.of();
         return createItem(
-                table.name().substring(table.name().indexOf('.') + 1),
+                alias,
                 BoundQuery.of(
                         plan, relation.columns().stream().map(Column::name).toList()),
                 primaryKey);
