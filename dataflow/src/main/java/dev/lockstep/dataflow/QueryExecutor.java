@@ -12,6 +12,7 @@ import dev.lockstep.dataflow.operator.ConstantOperator;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
@@ -48,7 +49,7 @@ public final class QueryExecutor implements AutoCloseable {
     public QueryExecutor(PhysicalPlan plan, long timestamp, ValuePool pool, ResourceLimits limits) {
         StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
         store.beginStep(timestamp);
-        context = new ShardContext(0, 1, limits, store, new Scratch(), new ErrorCounts(store));
+        context = new ShardContext(0, 1, limits, store, new Scratch(), new ErrorCounts(store), new OperatorTimer());
         OperatorFactory factory = new OperatorFactory(context, new Outboxes(1), null);
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         for (PhysicalNode node : plan.nodes()) {

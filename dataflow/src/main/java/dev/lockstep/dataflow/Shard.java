@@ -21,6 +21,7 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.table.BaseTables;
@@ -56,6 +57,7 @@ public final class Shard implements AutoCloseable {
     private final ShardConfiguration configuration;
     private final StateStore store;
     private final ErrorCounts errors;
+    private final OperatorTimer timer = new OperatorTimer();
     private final BaseTables tables;
     private final ShardReader reader;
     private final Outboxes outboxes;
@@ -83,7 +85,7 @@ public final class Shard implements AutoCloseable {
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount);
         ShardContext context =
-                new ShardContext(shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors);
+                new ShardContext(shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors, timer);
         plans = new PlanManager(context, tables, reader, outboxes);
         failures = new FailureTracker(context, plans);
         plans.restoreState(planState, isRescaled);
@@ -198,6 +200,11 @@ public final class Shard implements AutoCloseable {
     public void markCheckpoint() {
         checkBetweenSteps();
         store.markCheckpoint();
+    }
+
+    /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
+    public void enableProfiling() {
+        timer.enable();
     }
 
     public ShardStatistics getStatistics() {

@@ -27,15 +27,18 @@ public record ShardStatistics(
      *
      * @param stateName the fingerprint of the plan node, after a prefix if the operator is a backfill's duplicate
      * @param inputRowCount the rows received since this process created the operator
+     * @param selfNanos the time spent in the operator since {@link Shard#enableProfiling}
      */
-    public record OperatorStatistics(String stateName, long rowCount, long sizeBytes, long inputRowCount) {
+    public record OperatorStatistics(
+            String stateName, long rowCount, long sizeBytes, long inputRowCount, long selfNanos) {
         static OperatorStatistics collect(StreamOperator operator) {
             List<RowTable> tables = operator.getContext().getTables();
             return new OperatorStatistics(
                     operator.getContext().getStateName(),
                     tables.stream().mapToLong(RowTable::getRowCount).sum(),
                     tables.stream().mapToLong(RowTable::getSizeBytes).sum(),
-                    operator.getInputRowCount());
+                    operator.getInputRowCount(),
+                    operator.getSelfNanos());
         }
     }
 

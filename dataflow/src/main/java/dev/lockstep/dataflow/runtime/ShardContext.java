@@ -6,7 +6,13 @@ import dev.lockstep.state.StateStore;
 
 /** What all operators of one shard share. */
 public record ShardContext(
-        int shardIndex, int shardCount, ResourceLimits limits, StateStore store, Scratch scratch, ErrorCounts errors) {
+        int shardIndex,
+        int shardCount,
+        ResourceLimits limits,
+        StateStore store,
+        Scratch scratch,
+        ErrorCounts errors,
+        OperatorTimer timer) {
     public ValuePool getPool() {
         return store.getPool();
     }

@@ -18,14 +18,17 @@ public abstract class StreamOperator {
     protected final ValuePool pool;
     protected final Scratch scratch;
     private final List<Edge> consumers = new ArrayList<>();
+    private final OperatorTimer timer;
     private boolean hasFailed;
     private long inputRowCount;
+    private long selfNanos;
 
     /** A consumer of an operator's output. */
     public record Edge(StreamOperator operator, int inputIndex) {}
 
     protected StreamOperator(OperatorContext context) {
         this.context = context;
+        this.timer = context.getShard().timer();
         this.pool = context.getShard().getPool();
         this.scratch = context.getShard().scratch();
     }
@@ -58,11 +61,13 @@ public abstract class StreamOperator {
         }
         inputRowCount += rows.getRowCount();
         long mark = scratch.getMark();
+        StreamOperator caller = timer.switchTo(this);
         try {
             accept(inputIndex, rows);
         } catch (ArithmeticException | ResourceLimitException _) {
             fail();
         }
+        timer.switchTo(caller);
         scratch.release(mark);
     }
 
@@ -71,11 +76,13 @@ public abstract class StreamOperator {
             return;
         }
         long mark = scratch.getMark();
+        StreamOperator caller = timer.switchTo(this);
         try {
             flush();
         } catch (ArithmeticException | ResourceLimitException _) {
             fail();
         }
+        timer.switchTo(caller);
         scratch.release(mark);
     }
 
@@ -101,5 +108,14 @@ public abstract class StreamOperator {
     /** Returns the number of rows received since this process created the operator. */
     public final long getInputRowCount() {
         return inputRowCount;
+    }
+
+    /** Returns the time that the {@link OperatorTimer} has attributed to the operator. */
+    public final long getSelfNanos() {
+        return selfNanos;
+    }
+
+    final void addSelfNanos(long nanos) {
+        selfNanos += nanos;
     }
 }
