@@ -1,0 +1,164 @@
+package dev.lockstep.client;
+
+import dev.lockstep.client.connection.Connector;
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of the Java client. Thread-safe. Failures are {@link LockstepException}s. Futures complete and
+ * listeners run on shared event loops, so their callbacks must not block.
+ *
+ * {@snippet :
+ * try (var client = LockstepClient.connect("lockstep://user:password@host1:7402,host2:7402");
+ *         var producer = client.createProducer("payments")) {
+ *     TableDefinition accounts = client.getTable("accounts");
+ *     producer.beginTransaction()
+ *             .update(accounts).set("account_id", 7).add("balance", new BigDecimal("-5.00"))
+ *             .update(accounts).set("account_id", 8).add("balance", new BigDecimal("5.00"))
+ *             .commit().join();
+ *     List<List<Object>> totals = client.query("SELECT * FROM total_by_currency").toList();
+ * }
+ * }
+ */
+public final class LockstepClient implements AutoCloseable {
+    private final Connector connector;
+    private final RequestChannel requests;
+    private final Duration requestTimeout;
+    private final LongAccumulator highestTimestamp = new LongAccumulator(Math::max, 0);
+
+    private LockstepClient(ClientConfiguration configuration) {
+        connector = new Connector(
+                configuration.gateways(),
+                configuration.userName(),
+                configuration.password(),
+                createSslContext(configuration),
+                configuration.threadCount());
+        requests = new RequestChannel(connector);
+        requestTimeout = configuration.requestTimeout();
+    }
+
+    /** Creates a client for a URL that {@link ClientConfiguration#fromUrl} accepts. */
+    public static LockstepClient connect(String url) {
+        return connect(ClientConfiguration.fromUrl(url));
+    }
+
+    /** Creates a client. Connections open on first use. */
+    public static LockstepClient connect(ClientConfiguration configuration) {
+        return new LockstepClient(configuration);
+    }
+
+    /** Returns the highest timestamp of any commit, read or event that this client has seen. */
+    public long getHighestTimestamp() {
+        return highestTimestamp.get();
+    }
+
+    /** Runs statements that are separated by semicolons. They are never repeated: see {@code OUTCOME_UNKNOWN}. */
+    public QueryResult execute(String sql) {
+        return awaitResult(requests.sendWrite(id -> new Message.Execute(id, sql), requestTimeout)
+                .thenApply(this::toQueryResult));
+    }
+
+    /** Runs one strictly serializable query. */
+    public Rows query(String query) {
+        return query(List.of(query), QueryOptions.STRICT).results().getFirst();
+    }
+
+    /** Runs all queries at one timestamp. */
+    public QueryResult query(List<String> queries, QueryOptions options) {
+        return awaitResult(queryAsync(queries, options));
+    }
+
+    /** Runs all queries at one timestamp. Calls are pipelined, and repeated on another gateway after a failure. */
+    public CompletableFuture<QueryResult> queryAsync(List<String> queries, QueryOptions options) {
+        return requests.sendRead(
+                        id -> new Message.Query(
+                                id,
+                                queries,
+                                options.asOfTimestamp(),
+                                options.maxStalenessMillis(),
+                                getHighestTimestamp()),
+                        requestTimeout)
+                .thenApply(this::toQueryResult);
+    }
+
+    /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped. */
+    public TableDefinition getTable(String tableName) {
+        RequestChannel.Reply reply =
+                awaitResult(requests.sendRead(id -> new Message.DescribeTable(id, tableName), requestTimeout));
+        return ((Message.TableDescription) reply.message()).table();
+    }
+
+    /** Returns the sequence number of a producer's last applied transaction, or 0. */
+    public long getLastSequence(String producerId) {
+        RequestChannel.Reply reply =
+                awaitResult(requests.sendRead(id -> new Message.GetProducer(id, producerId), requestTimeout));
+        return ((Message.ProducerState) reply.message()).lastSequence();
+    }
+
+    /** Creates a producer that continues after the last transaction that was applied under producerId. */
+    public Producer createProducer(String producerId) {
+        return createProducer(producerId, getLastSequence(producerId) + 1);
+    }
+
+    /** Creates a producer that numbers its transactions from firstSequence, and so may repeat applied ones. */
+    public Producer createProducer(String producerId, long firstSequence) {
+        return new Producer(new ProducerChannel(connector, producerId, firstSequence, highestTimestamp::accumulate));
+    }
+
+    /** Starts a feed on a connection of its own, and returns at once. */
+    public Subscription subscribe(SubscriptionRequest request, SubscriptionListener listener) {
+        return Subscription.start(connector, request, listener, highestTimestamp::accumulate);
+    }
+
+    /** Closes all connections. Close producers first, so that their transactions are acknowledged. */
+    @Override
+    public void close() {
+        connector.close();
+    }
+
+    private QueryResult toQueryResult(RequestChannel.Reply reply) {
+        Message.ResultEnd end = (Message.ResultEnd) reply.message();
+        highestTimestamp.accumulate(end.timestamp());
+        return new QueryResult(
+                end.timestamp(),
+                IntStream.range(0, end.schemas().size())
+                        .mapToObj(index -> new Rows(end.schemas().get(index), index, reply.pages()))
+                        .toList());
+    }
+
+    static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException wrapper) {
+            LockstepException cause = LockstepException.from(wrapper);
+            throw new LockstepException(cause.getCode(), cause.getMessage(), cause);
+        }
+    }
+
+    private static @Nullable SslContext createSslContext(ClientConfiguration configuration) {
+        if (!configuration.isTls()) {
+            return null;
+        }
+        SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+        if (configuration.trustedCertificateFile() != null) {
+            builder.trustManager(configuration.trustedCertificateFile().toFile());
+        }
+        try {
+            return builder.build();
+        } catch (SSLException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package dev.lockstep.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.connection.Connection;
+import dev.lockstep.client.connection.Connector;
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Pipelines requests on one connection. Reads are repeated after a failover; a write that was sent is not. */
+final class RequestChannel implements Connection.Handler {
+    private static final long RETRY_DELAY_MILLIS = 100;
+
+    /** The message that ends a request, and the result pages before it. */
+    record Reply(Message message, List<Message.EncodedRows> pages) {}
+
+    private static final class Request {
+        final LongFunction<Message> messageFactory;
+        final boolean isRead;
+        final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        final List<Message.EncodedRows> pages = new ArrayList<>();
+        boolean isSent;
+
+        Request(LongFunction<Message> messageFactory, boolean isRead) {
+            this.messageFactory = messageFactory;
+            this.isRead = isRead;
+        }
+    }
+
+    private final Connector connector;
+    private final EventLoop eventLoop;
+    private final Map<Long, Request> requestsById = new LinkedHashMap<>();
+    private @Nullable Connection connection;
+    private @Nullable LockstepException lastFailure;
+    private long lastRequestId;
+
+    RequestChannel(Connector connector) {
+        this.connector = connector;
+        this.eventLoop = connector.selectEventLoop();
+    }
+
+    CompletableFuture<Reply> sendRead(LongFunction<Message> messageFactory, Duration timeout) {
+        return submitRequest(new Request(messageFactory, true), timeout);
+    }
+
+    /** The timeout only bounds the wait for a connection, because DDL may backfill for any length of time. */
+    CompletableFuture<Reply> sendWrite(LongFunction<Message> messageFactory, Duration timeout) {
+        return submitRequest(new Request(messageFactory, false), timeout);
+    }
+
+    private CompletableFuture<Reply> submitRequest(Request request, Duration timeout) {
+        eventLoop.execute(() -> {
+            long requestId = ++lastRequestId;
+            requestsById.put(requestId, request);
+            var timer =
+                    eventLoop.schedule(() -> expireRequest(request, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+            request.reply.whenComplete((_, _) -> {
+                timer.cancel(false);
+                requestsById.remove(requestId);
+            });
+            if (connection == null) {
+                connection = new Connection(connector, eventLoop, this);
+                connection.open();
+            }
+            transmitRequest(requestId, request);
+        });
+        return request.reply.copy();
+    }
+
+    private void transmitRequest(long requestId, Request request) {
+        if (connection != null && connection.isOpen() && !request.isSent && !request.reply.isDone()) {
+            request.isSent = true;
+            request.pages.clear();
+            connection.send(request.messageFactory.apply(requestId));
+        }
+    }
+
+    private void expireRequest(Request request, Duration timeout) {
+        if (request.isRead || !request.isSent) {
+            String reason = lastFailure == null ? "" : "; last failure: " + lastFailure.getMessage();
+            request.reply.completeExceptionally(new LockstepException(
+                    ErrorCode.TIMEOUT, "no reply within requestTimeout=" + timeout + reason, lastFailure));
+        }
+    }
+
+    @Override
+    public void handleOpen() {
+        new LinkedHashMap<>(requestsById).forEach(this::transmitRequest);
+    }
+
+    @Override
+    public void handleMessage(Message message) {
+        switch (message) {
+            case Message.ResultPage page ->
+                findRequest(page.requestId()).ifPresent(request -> request.pages.add(page.rows()));
+            case Message.ResultEnd end -> completeRequest(end.requestId(), end);
+            case Message.TableDescription table -> completeRequest(table.requestId(), table);
+            case Message.ProducerState state -> completeRequest(state.requestId(), state);
+            case Message.Failure failure ->
+                findRequest(failure.requestId()).ifPresent(request -> handleFailure(request, failure));
+            default -> throw Connection.createUnexpectedMessageError(message);
+        }
+    }
+
+    private Optional<Request> findRequest(long requestId) {
+        return Optional.ofNullable(requestsById.get(requestId));
+    }
+
+    private void completeRequest(long requestId, Message message) {
+        lastFailure = null;
+        requireNonNull(connection).recordProgress();
+        findRequest(requestId).ifPresent(request -> request.reply.complete(new Reply(message, request.pages)));
+    }
+
+    private void handleFailure(Request request, Message.Failure failure) {
+        if (request.isRead && failure.code().isRetryable() && failure.code() != ErrorCode.STALENESS_EXCEEDED) {
+            lastFailure = failure.toException();
+            request.isSent = false;
+            eventLoop.schedule(
+                    () -> transmitRequest(failure.requestId(), request), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            request.reply.completeExceptionally(failure.toException());
+        }
+    }
+
+    @Override
+    public void handleDisconnect(LockstepException cause) {
+        lastFailure = cause;
+        boolean isFatal = !cause.getCode().isRetryable() || eventLoop.isShuttingDown();
+        if (isFatal) {
+            connection = null;
+        }
+        for (Request request : List.copyOf(requestsById.values())) {
+            if (request.isSent && !request.isRead) {
+                request.reply.completeExceptionally(new LockstepException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the statements may or may not have run: " + cause.getMessage(),
+                        cause));
+            } else if (isFatal) {
+                request.reply.completeExceptionally(cause);
+            }
+            request.isSent = false;
+        }
+    }
+
+    @Override
+    public boolean isRepeatable() {
+        return requestsById.values().stream().allMatch(request -> request.isRead || !request.isSent);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.lockstep.client;
+
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a query result or of a view's delta, decoded on first access. Not thread-safe. Values have the classes
+ * that {@link Values} lists. In a delta a negative weight retracts a row; in a query result each weight is 1.
+ */
+public final class Rows {
+    private record Decoded(Batch batch, ValuePool pool) {}
+
+    private final List<Column> columns;
+    private final int index;
+    private final List<Message.EncodedRows> pages;
+    private @Nullable Decoded decoded;
+
+    /** Selects the pages with this index. */
+    Rows(List<Column> columns, int index, List<Message.EncodedRows> pages) {
+        this.columns = columns;
+        this.index = index;
+        this.pages = pages;
+    }
+
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    /** Returns the number of rows without decoding them. */
+    public int getRowCount() {
+        int rowCount = 0;
+        for (Message.EncodedRows page : pages) {
+            rowCount += page.index() == index ? page.rowCount() : 0;
+        }
+        return rowCount;
+    }
+
+    public long getWeight(int rowIndex) {
+        Batch batch = decodePages().batch();
+        return batch.getWeight(Objects.checkIndex(rowIndex, batch.getRowCount()));
+    }
+
+    public @Nullable Object getValue(int rowIndex, int columnIndex) {
+        Decoded rows = decodePages();
+        long word = rows.batch()
+                .getWord(columnIndex, Objects.checkIndex(rowIndex, rows.batch().getRowCount()));
+        return Values.toObject(word, columns.get(columnIndex).type(), rows.pool());
+    }
+
+    public List<@Nullable Object> getRow(int rowIndex) {
+        List<@Nullable Object> row = new ArrayList<>(columns.size());
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            row.add(getValue(rowIndex, columnIndex));
+        }
+        return row;
+    }
+
+    /** Returns all rows without their weights. */
+    public List<List<@Nullable Object>> toList() {
+        return IntStream.range(0, getRowCount()).mapToObj(this::getRow).toList();
+    }
+
+    /** Adds the rows' weights to a multiset, and removes the rows whose weight becomes zero. */
+    public void applyTo(Map<List<@Nullable Object>, Long> weightsByRow) {
+        for (int rowIndex = 0, rowCount = getRowCount(); rowIndex < rowCount; rowIndex++) {
+            weightsByRow.merge(
+                    getRow(rowIndex), getWeight(rowIndex), (left, right) -> left + right == 0 ? null : left + right);
+        }
+    }
+
+    private Decoded decodePages() {
+        if (decoded == null) {
+            decoded = new Decoded(new Batch(columns.size(), getRowCount()), new ValuePool());
+            ColumnCodec codec = new ColumnCodec();
+            for (Message.EncodedRows page : pages) {
+                if (page.index() == index) {
+                    codec.decodeBatch(new ByteReader(page.bytes()), decoded.batch(), decoded.pool());
+                }
+            }
+        }
+        return decoded;
+    }
+}

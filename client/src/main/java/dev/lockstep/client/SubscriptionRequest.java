@@ -1,0 +1,51 @@
+package dev.lockstep.client;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views of a feed and where it starts.
+ *
+ * @param filters an SQL predicate for some of the views, by view name
+ * @param afterTimestamp the exclusive cursor, or null to start with a snapshot
+ * @param minInterval zero for every timestamp; otherwise whole timestamps are merged into events this far apart
+ */
+public record SubscriptionRequest(
+        List<String> viewNames,
+        Map<String, String> filters,
+        @Nullable Long afterTimestamp,
+        Duration minInterval) {
+    public SubscriptionRequest {
+        viewNames = List.copyOf(viewNames);
+        filters = Map.copyOf(filters);
+        if (!viewNames.containsAll(filters.keySet())) {
+            throw new IllegalArgumentException(
+                    "filters=%s names a view outside viewNames=%s".formatted(filters, viewNames));
+        }
+    }
+
+    public static SubscriptionRequest of(String... viewNames) {
+        return of(List.of(viewNames));
+    }
+
+    public static SubscriptionRequest of(List<String> viewNames) {
+        return new SubscriptionRequest(viewNames, Map.of(), null, Duration.ZERO);
+    }
+
+    public SubscriptionRequest withFilter(String viewName, String predicate) {
+        Map<String, String> extended = new HashMap<>(filters);
+        extended.put(viewName, predicate);
+        return new SubscriptionRequest(viewNames, extended, afterTimestamp, minInterval);
+    }
+
+    public SubscriptionRequest withCursor(long timestamp) {
+        return new SubscriptionRequest(viewNames, filters, timestamp, minInterval);
+    }
+
+    public SubscriptionRequest withMinInterval(Duration interval) {
+        return new SubscriptionRequest(viewNames, filters, afterTimestamp, interval);
+    }
+}

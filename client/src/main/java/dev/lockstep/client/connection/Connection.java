@@ -1,0 +1,240 @@
+package dev.lockstep.client.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.protocol.FrameEncoder;
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.client.protocol.Sockets;
+import dev.lockstep.client.protocol.Ticker;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated connection to some gateway, which moves to another when its gateway closes, falls silent or stops
+ * publishing timestamps. The timeouts double with each consecutive failure. Confined to one event loop.
+ */
+public final class Connection {
+    /** Above the longest gap between a gateway's heartbeats. */
+    private static final long SILENCE_TIMEOUT_MILLIS = 550;
+    /** Above a sequencer election, during which every gateway stalls alike. */
+    private static final long STALL_TIMEOUT_MILLIS = 1000;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 5;
+    private static final long BASE_BACKOFF_MILLIS = 25;
+
+    /** The protocol that runs on the connection. */
+    public interface Handler {
+        /** Called after each successful authentication; the gateway knows nothing of earlier connections. */
+        void handleOpen();
+
+        /** Handles a message. A {@link LockstepException} disconnects, and is fatal unless it is retryable. */
+        void handleMessage(Message message);
+
+        /** Reports a lost connection or failed attempt. Another attempt follows if the cause is retryable. */
+        void handleDisconnect(LockstepException cause);
+
+        /** Returns whether leaving a responsive gateway loses nothing that cannot be repeated. */
+        default boolean isRepeatable() {
+            return true;
+        }
+    }
+
+    private final Connector connector;
+    private final EventLoop eventLoop;
+    private final Handler handler;
+    private @Nullable Attempt attempt;
+    private int failureCount;
+    private boolean isReading = true;
+    private boolean isClosed;
+
+    public Connection(Connector connector, EventLoop eventLoop, Handler handler) {
+        this.connector = connector;
+        this.eventLoop = eventLoop;
+        this.handler = handler;
+    }
+
+    public static LockstepException createUnexpectedMessageError(Message message) {
+        return LockstepException.format(
+                ErrorCode.PROTOCOL_VIOLATION,
+                "unexpected message of type=%s",
+                message.getClass().getSimpleName());
+    }
+
+    public void open() {
+        if (!isClosed && !eventLoop.isShuttingDown()) {
+            Attempt next = new Attempt(connector.selectGateway());
+            attempt = next;
+            next.connect();
+        }
+    }
+
+    public boolean isOpen() {
+        return attempt != null && attempt.authentication == null;
+    }
+
+    /** Sends message if the connection is open. Otherwise the handler repeats it in {@link Handler#handleOpen}. */
+    public void send(Message message) {
+        if (attempt != null && isOpen()) {
+            attempt.writeMessage(message);
+        }
+    }
+
+    /** Resets the timeouts and the backoff, because the gateway has done useful work. */
+    public void recordProgress() {
+        failureCount = 0;
+    }
+
+    public void setReading(boolean isReading) {
+        this.isReading = isReading;
+        if (attempt != null && attempt.channel != null && isOpen()) {
+            attempt.channel.config().setAutoRead(isReading);
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+        if (attempt != null) {
+            attempt.abandon();
+        }
+    }
+
+    private long scaleByFailures(long millis) {
+        return millis << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+    }
+
+    private void scheduleAttempt() {
+        long delayMillis = failureCount < connector.getGatewayCount()
+                ? 0
+                : ThreadLocalRandom.current().nextLong(scaleByFailures(BASE_BACKOFF_MILLIS));
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.schedule(this::open, delayMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** One socket, from its connect call to its failure. */
+    private final class Attempt extends SimpleChannelInboundHandler<Message> {
+        private final InetSocketAddress gateway;
+        private ScramClient.@Nullable Exchange authentication = connector.startAuthentication();
+        private @Nullable Channel channel;
+        private long silenceMillis;
+
+        Attempt(InetSocketAddress gateway) {
+            this.gateway = gateway;
+        }
+
+        void connect() {
+            ChannelFuture connected = connector.openChannel(gateway, eventLoop, this);
+            channel = connected.channel();
+            connected.addListener(result -> {
+                if (result.isSuccess()) {
+                    writeMessage(requireNonNull(authentication).createHello());
+                } else {
+                    fail(Sockets.toLockstepException(result.cause()));
+                }
+            });
+            if (attempt == this) {
+                Ticker.addListener(connected.channel(), this::checkSilence);
+            }
+        }
+
+        void writeMessage(Message message) {
+            Channel target = requireNonNull(channel);
+            target.writeAndFlush(FrameEncoder.encodeFrame(message, target.alloc()), target.voidPromise());
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Message message) {
+            if (attempt != this) {
+                return;
+            }
+            if (message instanceof Message.Failure failure && failure.requestId() == Message.CONNECTION_REQUEST_ID) {
+                fail(failure.toException());
+            } else if (message instanceof Message.Heartbeat heartbeat) {
+                checkStall(heartbeat.stallMillis());
+            } else if (authentication == null) {
+                handler.handleMessage(message);
+            } else {
+                authenticate(authentication, message);
+            }
+        }
+
+        private void authenticate(ScramClient.Exchange exchange, Message message) {
+            if (!(message instanceof Message.Authentication step)) {
+                throw new LockstepException(ErrorCode.PROTOCOL_VIOLATION, "the gateway skipped authentication");
+            }
+            String reply = exchange.handleServerMessage(step.scramMessage());
+            if (reply != null) {
+                writeMessage(new Message.Authentication(reply));
+            } else {
+                authentication = null;
+                setReading(isReading);
+                handler.handleOpen();
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            silenceMillis = 0;
+        }
+
+        private void checkSilence() {
+            silenceMillis = isReading || authentication != null ? silenceMillis + Ticker.TICK_MILLIS : 0;
+            long timeoutMillis = connector.getGatewayCount() > 1 && handler.isRepeatable()
+                    ? scaleByFailures(SILENCE_TIMEOUT_MILLIS)
+                    : SILENCE_TIMEOUT_MILLIS << MAX_TIMEOUT_DOUBLINGS;
+            if (silenceMillis > timeoutMillis) {
+                failUnavailable("sent nothing for " + silenceMillis + " ms");
+            }
+        }
+
+        private void checkStall(long stallMillis) {
+            if (stallMillis > scaleByFailures(STALL_TIMEOUT_MILLIS)
+                    && connector.getGatewayCount() > 1
+                    && handler.isRepeatable()) {
+                failUnavailable("published no timestamp for " + stallMillis + " ms");
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            failUnavailable("closed the connection");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            fail(Sockets.toLockstepException(cause));
+        }
+
+        private void failUnavailable(String reason) {
+            fail(LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "gateway %s:%d %s", gateway.getHostString(), gateway.getPort(), reason));
+        }
+
+        private void fail(LockstepException cause) {
+            if (attempt != this) {
+                return;
+            }
+            abandon();
+            if (cause.getCode().isRetryable()) {
+                connector.recordFailure(gateway);
+                failureCount++;
+                scheduleAttempt();
+            }
+            handler.handleDisconnect(cause);
+        }
+
+        void abandon() {
+            attempt = null;
+            requireNonNull(channel).close();
+        }
+    }
+}

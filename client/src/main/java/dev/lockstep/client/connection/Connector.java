@@ -1,0 +1,104 @@
+package dev.lockstep.client.connection;
+
+import dev.lockstep.client.protocol.FrameDecoder;
+import dev.lockstep.client.protocol.Sockets;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Opens sockets for all the connections of a client, and steers them away from gateways that have just failed. */
+public final class Connector implements AutoCloseable {
+    private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int MAX_FRAME_BYTES = 256 << 20;
+
+    private final List<InetSocketAddress> gateways;
+    private final ScramClient scramClient;
+    private final @Nullable SslContext sslContext;
+    private final EventLoopGroup eventLoops;
+    private final AtomicInteger nextGatewayIndex =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    private final Map<InetSocketAddress, Long> failureNanosByGateway = new ConcurrentHashMap<>();
+
+    public Connector(
+            List<InetSocketAddress> gateways,
+            String userName,
+            String password,
+            @Nullable SslContext sslContext,
+            int threadCount) {
+        this.gateways = gateways;
+        this.scramClient = new ScramClient(userName, password);
+        this.sslContext = sslContext;
+        this.eventLoops = Sockets.createEventLoops("lockstep-client", threadCount);
+    }
+
+    public EventLoop selectEventLoop() {
+        return eventLoops.next();
+    }
+
+    int getGatewayCount() {
+        return gateways.size();
+    }
+
+    ScramClient.Exchange startAuthentication() {
+        return scramClient.new Exchange();
+    }
+
+    /** Returns the next gateway in rotation without a recent failure, or else the one that failed longest ago. */
+    InetSocketAddress selectGateway() {
+        int startIndex = Math.floorMod(nextGatewayIndex.getAndIncrement(), gateways.size());
+        long nowNanos = System.nanoTime();
+        InetSocketAddress best = gateways.get(startIndex);
+        long bestAgeNanos = -1;
+        for (int offset = 0; offset < gateways.size(); offset++) {
+            InetSocketAddress gateway = gateways.get((startIndex + offset) % gateways.size());
+            Long failureNanos = failureNanosByGateway.get(gateway);
+            long ageNanos = failureNanos == null ? SUSPICION_NANOS : Math.min(SUSPICION_NANOS, nowNanos - failureNanos);
+            if (ageNanos > bestAgeNanos) {
+                best = gateway;
+                bestAgeNanos = ageNanos;
+            }
+        }
+        return best;
+    }
+
+    void recordFailure(InetSocketAddress gateway) {
+        failureNanosByGateway.put(gateway, System.nanoTime());
+    }
+
+    ChannelFuture openChannel(InetSocketAddress gateway, EventLoop eventLoop, ChannelHandler handler) {
+        return new Bootstrap()
+                .group(eventLoop)
+                .channel(Sockets.getChannelClass())
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (sslContext != null) {
+                            channel.pipeline()
+                                    .addLast(sslContext.newHandler(
+                                            channel.alloc(), gateway.getHostString(), gateway.getPort()));
+                        }
+                        channel.pipeline().addLast(new FrameDecoder(MAX_FRAME_BYTES), handler);
+                    }
+                })
+                .connect(gateway);
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    }
+}

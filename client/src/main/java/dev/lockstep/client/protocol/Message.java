@@ -1,0 +1,100 @@
+package dev.lockstep.client.protocol;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of the binary protocol. After {@link Hello}, a connection authenticates by SCRAM-SHA-256. It then
+ * carries any number of pipelined requests, and at most one producer or one feed.
+ */
+public sealed interface Message {
+    int PROTOCOL_VERSION = 1;
+
+    /** The request id of a {@link Failure} that ends the whole connection. */
+    long CONNECTION_REQUEST_ID = 0;
+
+    /** Client: opens the connection with SCRAM's client-first message. */
+    record Hello(int protocolVersion, String userName, String scramMessage) implements Message {}
+
+    /** Both directions: SCRAM's server-first, client-final and server-final messages. */
+    record Authentication(String scramMessage) implements Message {}
+
+    /** Gateway: sent on an idle connection, with the time since the gateway last published a timestamp. */
+    record Heartbeat(long stallMillis) implements Message {}
+
+    record Failure(long requestId, ErrorCode code, String message) implements Message {
+        public static Failure of(long requestId, LockstepException cause) {
+            return new Failure(requestId, cause.getCode(), cause.getMessage());
+        }
+
+        public LockstepException toException() {
+            return new LockstepException(code, message);
+        }
+    }
+
+    record DescribeTable(long requestId, String tableName) implements Message {}
+
+    record TableDescription(long requestId, TableDefinition table) implements Message {}
+
+    record GetProducer(long requestId, String producerId) implements Message {}
+
+    record ProducerState(long requestId, long lastSequence) implements Message {}
+
+    /** Client: reads all queries at one timestamp. */
+    record Query(
+            long requestId,
+            List<String> queries,
+            @Nullable Long asOfTimestamp,
+            @Nullable Long maxStalenessMillis,
+            long minTimestamp)
+            implements Message {}
+
+    /** Client: runs a script of any statements. */
+    record Execute(long requestId, String sql) implements Message {}
+
+    /** Gateway: a page of the result at {@code rows.index()}. */
+    record ResultPage(long requestId, EncodedRows rows) implements Message {}
+
+    /** Gateway: ends a {@link Query} or {@link Execute} with the columns of each result. */
+    record ResultEnd(long requestId, long timestamp, List<List<Column>> schemas) implements Message {}
+
+    /** Client: numbers the transactions that follow from firstSequence. */
+    record OpenProducer(String producerId, long firstSequence) implements Message {}
+
+    /** Client: a change segment. If isPartial, it is a chunk of one transaction that the next message continues. */
+    record Append(boolean isPartial, byte[] segment) implements Message {}
+
+    /** Client: discards the chunks of the unfinished transaction. */
+    record Rollback() implements Message {}
+
+    /** Gateway: the next transactionCount transactions are saved, with consecutive indexes in one timestamp. */
+    record Acknowledgment(int transactionCount, long timestamp, int firstIndex) implements Message {}
+
+    record Subscribe(List<ViewFilter> views, @Nullable Long afterTimestamp, long minIntervalMillis)
+            implements Message {}
+
+    /** Gateway: accepts a subscription with the columns of each view. */
+    record FeedStart(List<List<Column>> schemas) implements Message {}
+
+    /** Gateway: the changes of a timestamp, or a page of them unless isComplete. It is a cursor if isResumable. */
+    record FeedPage(
+            long timestamp,
+            boolean isSnapshot,
+            boolean isComplete,
+            boolean isResumable,
+            List<EncodedRows> parts,
+            List<ViewFailure> errors)
+            implements Message {}
+
+    /** A view and an optional SQL predicate on its columns. */
+    record ViewFilter(String viewName, @Nullable String predicate) {}
+
+    /** Rows of the result or view at index, as {@link ColumnCodec#encodeBatch} writes them. */
+    record EncodedRows(int index, int rowCount, byte[] bytes) {}
+
+    record ViewFailure(int viewIndex, ErrorCode code, String message) {}
+}

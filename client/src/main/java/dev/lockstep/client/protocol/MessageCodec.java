@@ -1,0 +1,261 @@
+package dev.lockstep.client.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.protocol.Message.Acknowledgment;
+import dev.lockstep.client.protocol.Message.Append;
+import dev.lockstep.client.protocol.Message.Authentication;
+import dev.lockstep.client.protocol.Message.DescribeTable;
+import dev.lockstep.client.protocol.Message.EncodedRows;
+import dev.lockstep.client.protocol.Message.Execute;
+import dev.lockstep.client.protocol.Message.Failure;
+import dev.lockstep.client.protocol.Message.FeedPage;
+import dev.lockstep.client.protocol.Message.FeedStart;
+import dev.lockstep.client.protocol.Message.GetProducer;
+import dev.lockstep.client.protocol.Message.Heartbeat;
+import dev.lockstep.client.protocol.Message.Hello;
+import dev.lockstep.client.protocol.Message.OpenProducer;
+import dev.lockstep.client.protocol.Message.ProducerState;
+import dev.lockstep.client.protocol.Message.Query;
+import dev.lockstep.client.protocol.Message.ResultEnd;
+import dev.lockstep.client.protocol.Message.ResultPage;
+import dev.lockstep.client.protocol.Message.Rollback;
+import dev.lockstep.client.protocol.Message.Subscribe;
+import dev.lockstep.client.protocol.Message.TableDescription;
+import dev.lockstep.client.protocol.Message.ViewFailure;
+import dev.lockstep.client.protocol.Message.ViewFilter;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.TableDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Encodes a message as a type byte followed by its fields in order. Decoding is safe on untrusted bytes. */
+public final class MessageCodec {
+    private record Type<T extends Message>(
+            int id, Class<T> messageClass, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+        void writeMessage(Message message, ByteWriter writer) {
+            encoder.accept(messageClass.cast(message), writer.writeByte(id));
+        }
+    }
+
+    private static final Map<Class<?>, Type<?>> TYPES_BY_CLASS = new HashMap<>();
+    private static final Map<Integer, Type<?>> TYPES_BY_ID = new HashMap<>();
+
+    static {
+        registerConnectionTypes();
+        registerRequestTypes();
+        registerProducerTypes();
+        registerFeedTypes();
+    }
+
+    private MessageCodec() {}
+
+    public static void writeMessage(Message message, ByteWriter writer) {
+        requireNonNull(TYPES_BY_CLASS.get(message.getClass())).writeMessage(message, writer);
+    }
+
+    public static Message readMessage(ByteReader reader) {
+        int typeId = reader.readByte();
+        Type<?> type = TYPES_BY_ID.get(typeId);
+        if (type == null) {
+            throw reader.createMalformedError("message type", typeId);
+        }
+        Message message = type.decoder().apply(reader);
+        if (reader.hasRemaining()) {
+            throw reader.createMalformedError("trailing byte count", reader.getRemaining());
+        }
+        return message;
+    }
+
+    private static <T extends Message> void registerType(
+            int id, Class<T> messageClass, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+        Type<T> type = new Type<>(id, messageClass, encoder, decoder);
+        TYPES_BY_CLASS.put(messageClass, type);
+        TYPES_BY_ID.put(id, type);
+    }
+
+    private static void registerConnectionTypes() {
+        registerType(
+                1,
+                Hello.class,
+                (message, out) -> out.writeVarint(message.protocolVersion())
+                        .writeString(message.userName())
+                        .writeString(message.scramMessage()),
+                in -> new Hello(in.readVarintAsInt(), in.readString(), in.readString()));
+        registerType(
+                2,
+                Authentication.class,
+                (message, out) -> out.writeString(message.scramMessage()),
+                in -> new Authentication(in.readString()));
+        registerType(
+                3,
+                Heartbeat.class,
+                (message, out) -> out.writeVarint(message.stallMillis()),
+                in -> new Heartbeat(in.readVarint()));
+        registerType(
+                4,
+                Failure.class,
+                (message, out) -> out.writeVarint(message.requestId())
+                        .writeVarint(message.code().getId())
+                        .writeString(message.message()),
+                in -> new Failure(in.readVarint(), ErrorCode.fromId(in.readVarintAsInt()), in.readString()));
+    }
+
+    private static void registerRequestTypes() {
+        registerType(
+                10,
+                DescribeTable.class,
+                (message, out) -> out.writeVarint(message.requestId()).writeString(message.tableName()),
+                in -> new DescribeTable(in.readVarint(), in.readString()));
+        registerType(
+                11,
+                TableDescription.class,
+                (message, out) -> message.table().writeTo(out.writeVarint(message.requestId())),
+                in -> new TableDescription(in.readVarint(), TableDefinition.readFrom(in)));
+        registerType(
+                12,
+                GetProducer.class,
+                (message, out) -> out.writeVarint(message.requestId()).writeString(message.producerId()),
+                in -> new GetProducer(in.readVarint(), in.readString()));
+        registerType(
+                13,
+                ProducerState.class,
+                (message, out) -> out.writeVarint(message.requestId()).writeVarint(message.lastSequence()),
+                in -> new ProducerState(in.readVarint(), in.readVarint()));
+        registerType(14, Query.class, MessageCodec::writeQuery, MessageCodec::readQuery);
+        registerType(
+                15,
+                Execute.class,
+                (message, out) -> out.writeVarint(message.requestId()).writeString(message.sql()),
+                in -> new Execute(in.readVarint(), in.readString()));
+        registerType(
+                16,
+                ResultPage.class,
+                (message, out) -> writeRows(message.rows(), out.writeVarint(message.requestId())),
+                in -> new ResultPage(in.readVarint(), readRows(in)));
+        registerType(
+                17,
+                ResultEnd.class,
+                (message, out) -> writeSchemas(
+                        message.schemas(), out.writeVarint(message.requestId()).writeVarint(message.timestamp())),
+                in -> new ResultEnd(in.readVarint(), in.readVarint(), readSchemas(in)));
+    }
+
+    private static void registerProducerTypes() {
+        registerType(
+                20,
+                OpenProducer.class,
+                (message, out) -> out.writeString(message.producerId()).writeVarint(message.firstSequence()),
+                in -> new OpenProducer(in.readString(), in.readVarint()));
+        registerType(
+                21,
+                Append.class,
+                (message, out) -> out.writeBoolean(message.isPartial()).writeBytes(message.segment()),
+                in -> new Append(in.readBoolean(), in.readBytes()));
+        registerType(22, Rollback.class, (_, _) -> {}, _ -> new Rollback());
+        registerType(
+                23,
+                Acknowledgment.class,
+                (message, out) -> out.writeVarint(message.transactionCount())
+                        .writeVarint(message.timestamp())
+                        .writeVarint(message.firstIndex()),
+                in -> new Acknowledgment(in.readVarintAsInt(), in.readVarint(), in.readVarintAsInt()));
+    }
+
+    private static void registerFeedTypes() {
+        registerType(30, Subscribe.class, MessageCodec::writeSubscribe, MessageCodec::readSubscribe);
+        registerType(
+                31,
+                FeedStart.class,
+                (message, out) -> writeSchemas(message.schemas(), out),
+                in -> new FeedStart(readSchemas(in)));
+        registerType(32, FeedPage.class, MessageCodec::writeFeedPage, MessageCodec::readFeedPage);
+    }
+
+    private static void writeQuery(Query query, ByteWriter writer) {
+        writer.writeVarint(query.requestId())
+                .writeList(query.queries(), MessageCodec::writeString)
+                .writeNullable(query.asOfTimestamp(), MessageCodec::writeLong)
+                .writeNullable(query.maxStalenessMillis(), MessageCodec::writeLong)
+                .writeVarint(query.minTimestamp());
+    }
+
+    private static Query readQuery(ByteReader reader) {
+        return new Query(
+                reader.readVarint(),
+                reader.readList(ByteReader::readString),
+                reader.readNullable(ByteReader::readVarint),
+                reader.readNullable(ByteReader::readVarint),
+                reader.readVarint());
+    }
+
+    private static void writeSubscribe(Subscribe subscribe, ByteWriter writer) {
+        writer.writeList(
+                        subscribe.views(),
+                        (view, out) -> out.writeString(view.viewName())
+                                .writeNullable(view.predicate(), MessageCodec::writeString))
+                .writeNullable(subscribe.afterTimestamp(), MessageCodec::writeLong)
+                .writeVarint(subscribe.minIntervalMillis());
+    }
+
+    private static Subscribe readSubscribe(ByteReader reader) {
+        return new Subscribe(
+                reader.readList(in -> new ViewFilter(in.readString(), in.readNullable(ByteReader::readString))),
+                reader.readNullable(ByteReader::readVarint),
+                reader.readVarint());
+    }
+
+    private static void writeFeedPage(FeedPage page, ByteWriter writer) {
+        writer.writeLong(page.timestamp())
+                .writeBoolean(page.isSnapshot())
+                .writeBoolean(page.isComplete())
+                .writeBoolean(page.isResumable())
+                .writeList(page.parts(), MessageCodec::writeRows)
+                .writeList(
+                        page.errors(),
+                        (error, out) -> out.writeVarint(error.viewIndex())
+                                .writeVarint(error.code().getId())
+                                .writeString(error.message()));
+    }
+
+    private static FeedPage readFeedPage(ByteReader reader) {
+        return new FeedPage(
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readList(MessageCodec::readRows),
+                reader.readList(in -> new ViewFailure(
+                        in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())));
+    }
+
+    private static void writeRows(EncodedRows rows, ByteWriter writer) {
+        writer.writeVarint(rows.index()).writeVarint(rows.rowCount()).writeBytes(rows.bytes());
+    }
+
+    private static EncodedRows readRows(ByteReader reader) {
+        return new EncodedRows(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());
+    }
+
+    private static void writeSchemas(List<List<Column>> schemas, ByteWriter writer) {
+        writer.writeList(schemas, (columns, out) -> out.writeList(columns, Column::writeTo));
+    }
+
+    private static List<List<Column>> readSchemas(ByteReader reader) {
+        return reader.readList(in -> in.readList(Column::readFrom));
+    }
+
+    private static void writeString(String value, ByteWriter writer) {
+        writer.writeString(value);
+    }
+
+    private static void writeLong(Long value, ByteWriter writer) {
+        writer.writeVarint(value);
+    }
+}
