@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Checks that a word is the canonical encoding of a value that one column can hold. */
-final class ValueChecker {
+public final class ValueChecker {
     /** The longest text value, in UTF-8 bytes. */
     private static final int MAX_TEXT_BYTES = 4 << 20;
 
@@ -40,7 +40,7 @@ final class ValueChecker {
 
     private final long maxWord;
 
-    ValueChecker(TableDefinition table, int columnIndex) {
+    public ValueChecker(TableDefinition table, int columnIndex) {
         tableName = table.name();
         column = table.columns().get(columnIndex);
         type = column.type();

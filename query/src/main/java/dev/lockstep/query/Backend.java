@@ -1,0 +1,34 @@
+package dev.lockstep.query;
+
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.plan.catalog.Catalog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The storage and compute that a {@link SqlSession} runs on. Methods are thread-safe and never block. */
+public interface Backend {
+    /** Returns the newest catalog that this process knows, which may lack another gateway's latest DDL. */
+    Catalog getCachedCatalog();
+
+    /** Returns a catalog with every change that was committed before this call. */
+    CompletableFuture<Catalog> fetchCatalog();
+
+    /**
+     * Commits catalog if the current version is the one before it, and fails with CATALOG_CONFLICT otherwise.
+     * Completes when the catalog is active, that is, once its new views have backfilled.
+     */
+    CompletableFuture<Void> changeCatalog(Catalog catalog);
+
+    /** Chooses the timestamp of a read. */
+    CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
+
+    /** Starts a scan of a table or materialized view at the snapshot. It fails if the view is in error there. */
+    RowScan openScan(Snapshot snapshot, ReadRequest request);
+
+    /** Starts a transaction that has no producer. */
+    TransactionWriter beginTransaction();
+
+    /** Returns the current statistics of one replica of every shard. */
+    CompletableFuture<List<ShardStatistics>> fetchStatistics();
+}

@@ -1,0 +1,171 @@
+package dev.lockstep.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.SegmentValidator;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.LocalEngine;
+import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backend in one process with no durability, for tests. Every commit is a timestamp of its own, one millisecond
+ * after the last, and time passes only through commits and {@link #advanceTime}.
+ */
+public final class EmbeddedBackend implements Backend, AutoCloseable {
+    public static final String USER_NAME = "lockstep";
+
+    private final LocalEngine engine;
+    private final SegmentValidator validator = SegmentValidator.forBoundStatements();
+    private Consumer<List<StepOutput>> outputListener = _ -> {};
+    private long timestamp;
+
+    public EmbeddedBackend(int shardCount) {
+        this(new LocalEngine(shardCount, false), System.currentTimeMillis());
+    }
+
+    /** Takes over an engine that has run no step. */
+    public EmbeddedBackend(LocalEngine engine, long startTimestamp) {
+        this.engine = engine;
+        timestamp = startTimestamp;
+        CatalogUser user = new CatalogUser(USER_NAME, null, true, List.of());
+        runStep(0, List.of(), Catalog.EMPTY.buildNextVersion().putUser(user).build());
+    }
+
+    /** Opens a superuser's session. */
+    public SqlSession openSession() {
+        return new SqlSession(this, USER_NAME);
+    }
+
+    /** Passes the outputs of all shards to {@code listener} after each step. */
+    public synchronized void setOutputListener(Consumer<List<StepOutput>> listener) {
+        outputListener = listener;
+    }
+
+    public synchronized long getTimestamp() {
+        return timestamp;
+    }
+
+    /** Runs a step without transactions. */
+    public synchronized void advanceTime(long millis) {
+        runStep(millis, List.of(), null);
+    }
+
+    @Override
+    public synchronized Catalog getCachedCatalog() {
+        return engine.getActiveCatalog();
+    }
+
+    @Override
+    public CompletableFuture<Catalog> fetchCatalog() {
+        return completedFuture(getCachedCatalog());
+    }
+
+    @Override
+    public CompletableFuture<Void> changeCatalog(Catalog catalog) {
+        return callLocked(() -> {
+                    if (catalog.getVersion() != getCachedCatalog().getVersion() + 1) {
+                        throw LockstepException.format(
+                                ErrorCode.CATALOG_CONFLICT, "catalog version=%d is not the next", catalog.getVersion());
+                    }
+                    runStep(1, List.of(), catalog);
+                    while (engine.isBackfilling()) {
+                        advanceTime(1);
+                    }
+                    return timestamp;
+                })
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        return callLocked(() -> {
+            long readTimestamp = options.asOfTimestamp() != null ? options.asOfTimestamp() : timestamp;
+            if (readTimestamp > timestamp) {
+                throw LockstepException.format(
+                        ErrorCode.INVALID_REQUEST, "timestamp=%d is in the future", readTimestamp);
+            }
+            return new Snapshot(readTimestamp, getCachedCatalog());
+        });
+    }
+
+    @Override
+    public RowScan openScan(Snapshot snapshot, ReadRequest request) {
+        return () -> callLocked(() -> new RowScan.Result(readAllPages(request), true));
+    }
+
+    @Override
+    public TransactionWriter beginTransaction() {
+        List<ChangeSegment> chunks = new ArrayList<>();
+        return new TransactionWriter() {
+            @Override
+            public CompletableFuture<Void> appendChunk(ChangeSegment chunk) {
+                chunks.add(chunk);
+                return CompletableFuture.allOf();
+            }
+
+            @Override
+            public CompletableFuture<Long> commit(ChangeSegment lastChunk) {
+                chunks.add(lastChunk);
+                return callLocked(() -> {
+                    chunks.forEach(chunk -> validator.validate(
+                            chunk, id -> getCachedCatalog().getTable(id).definition()));
+                    runStep(1, chunks, null);
+                    return timestamp;
+                });
+            }
+        };
+    }
+
+    @Override
+    public CompletableFuture<List<ShardStatistics>> fetchStatistics() {
+        return callLocked(
+                () -> engine.getShards().stream().map(Shard::getStatistics).toList());
+    }
+
+    @Override
+    public synchronized void close() {
+        engine.close();
+    }
+
+    private List<ReadPage> readAllPages(ReadRequest request) {
+        List<ReadPage> pages = new ArrayList<>();
+        for (Shard shard : engine.getShards()) {
+            pages.add(shard.read(request));
+            while (!pages.getLast().isLast()) {
+                pages.add(shard.read(request.withPosition(pages.getLast().nextPosition())));
+            }
+        }
+        List<ViewError> errors = ViewError.combine(
+                pages.stream().flatMap(page -> page.errors().stream()).toList());
+        if (!errors.isEmpty()) {
+            throw new LockstepException(
+                    errors.getFirst().code(), errors.getFirst().getMessage());
+        }
+        return pages;
+    }
+
+    /** Runs a step with segments that are not validated, and a new catalog if it is not null. */
+    public synchronized void runStep(long elapsedMillis, List<ChangeSegment> segments, @Nullable Catalog catalog) {
+        timestamp += elapsedMillis;
+        outputListener.accept(engine.step(timestamp, segments, catalog));
+    }
+
+    private synchronized <T> CompletableFuture<T> callLocked(Supplier<T> action) {
+        return CompletableFuture.supplyAsync(action, Runnable::run);
+    }
+}

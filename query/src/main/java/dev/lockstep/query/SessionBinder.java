@@ -1,0 +1,80 @@
+package dev.lockstep.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.sql.binder.Binder;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.statement.BoundStatement;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.statement.StatementDescription;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Binds and authorizes one user's statements: against the cached catalog first, and a fresh one if that fails. */
+final class SessionBinder {
+    private final Backend backend;
+    private final Waiter waiter;
+    private final String userName;
+    private long lastCatalogVersion;
+
+    SessionBinder(Backend backend, Waiter waiter, String userName) {
+        this.backend = backend;
+        this.waiter = waiter;
+        this.userName = userName;
+    }
+
+    /** Returns whether the statement is COMMIT or ROLLBACK. */
+    static boolean isEndOfBlock(ParsedStatement parsed) {
+        try {
+            Statement statement = Binder.bind(Catalog.EMPTY, parsed, List.of()).statement();
+            return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+        } catch (LockstepException _) {
+            return false;
+        }
+    }
+
+    /** Returns the version of the catalog that the last statement was bound against. */
+    long getLastCatalogVersion() {
+        return lastCatalogVersion;
+    }
+
+    StatementDescription describe(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
+        return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
+    }
+
+    Statement bind(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
+        return resolve(pendingCatalog, catalog -> bindAgainst(catalog, parsed, values));
+    }
+
+    Statement bindAgainst(Catalog catalog, ParsedStatement parsed, List<Literal> values) {
+        CatalogUser user = catalog.findUser(userName);
+        if (user == null) {
+            throw LockstepException.format(ErrorCode.PERMISSION_DENIED, "user \"%s\" does not exist", userName);
+        }
+        BoundStatement bound = Binder.bind(catalog, parsed, values);
+        bound.checkAccess(catalog, user);
+        lastCatalogVersion = catalog.getVersion();
+        return bound.statement();
+    }
+
+    private <T> T resolve(@Nullable Catalog pendingCatalog, Function<Catalog, T> resolver) {
+        if (pendingCatalog != null) {
+            return resolver.apply(pendingCatalog);
+        }
+        Catalog cached = backend.getCachedCatalog();
+        try {
+            return resolver.apply(cached);
+        } catch (LockstepException failure) {
+            Catalog fresh = waiter.await(backend.fetchCatalog());
+            if (fresh.getVersion() == cached.getVersion()) {
+                throw failure;
+            }
+            return resolver.apply(fresh);
+        }
+    }
+}

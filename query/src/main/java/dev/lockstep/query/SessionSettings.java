@@ -1,0 +1,163 @@
+package dev.lockstep.query;
+
+import com.google.common.collect.ImmutableMap;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Interval;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.text.TextInput;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The variables of SET and SHOW. A value that would change PostgreSQL's answers is refused. */
+public final class SessionSettings {
+    private static final String MAX_STALENESS = "max_staleness";
+    private static final String MIN_TIMESTAMP = "min_timestamp";
+    private static final String STATEMENT_TIMEOUT = "statement_timeout";
+    private static final String OFF = "off";
+    private static final String DURATION = "\\d{1,12}(\\.\\d+)? *[a-z]*";
+
+    /** A setting accepts the values that match {@code pattern}; unless {@code isMutable}, they all mean the default. */
+    private record Setting(String defaultValue, Pattern pattern, boolean isMutable) {}
+
+    private static final ImmutableMap<String, Setting> SETTINGS = ImmutableMap.<String, Setting>builder()
+            .put(MAX_STALENESS, defineMutable(OFF, OFF + "|" + DURATION))
+            .put(MIN_TIMESTAMP, defineMutable(OFF, OFF + "|\\d{1,18}"))
+            .put(STATEMENT_TIMEOUT, defineMutable("0", DURATION))
+            .put("application_name", defineMutable("", ".{0,255}"))
+            .put("client_min_messages", defineMutable("notice", "debug[1-5]?|log|notice|warning|error"))
+            .put("extra_float_digits", defineMutable("1", "[1-3]"))
+            .put("search_path", defineMutable("public", ".*public.*"))
+            .put("lock_timeout", defineMutable("0", DURATION))
+            .put("client_encoding", defineFixed("UTF8", "utf-?8|unicode|sql_ascii"))
+            .put("datestyle", defineFixed("ISO, MDY", "iso(, *mdy)?"))
+            .put("intervalstyle", defineFixed("postgres", "postgres"))
+            .put("timezone", defineFixed("UTC", "(etc/)?(utc|gmt)|[+-]?0+(:00)?"))
+            .put("standard_conforming_strings", defineFixed("on", "on|true"))
+            .put("synchronous_commit", defineFixed("on", "on|true|off|false|local"))
+            .put("default_transaction_isolation", defineFixed("repeatable read", "read (un)?committed|repeatable read"))
+            .put("transaction_isolation", defineFixed("repeatable read", "read (un)?committed|repeatable read"))
+            .put("default_transaction_read_only", defineFixed(OFF, "off|false"))
+            .put("server_version", defineConstant("15.0"))
+            .put("server_version_num", defineConstant("150000"))
+            .put("server_encoding", defineConstant("UTF8"))
+            .put("lc_collate", defineConstant("C"))
+            .put("integer_datetimes", defineConstant("on"))
+            .put("max_identifier_length", defineConstant("63"))
+            .buildOrThrow();
+
+    private Map<String, String> values = new HashMap<>();
+    /** The values after a commit, which lack those of SET LOCAL, and after a rollback. Null until a SET. */
+    private @Nullable Map<String, String> valuesAfterCommit;
+
+    private @Nullable Map<String, String> valuesAfterRollback;
+
+    /** Returns a setting's value; the name is in lower case. */
+    public String getValue(String name) {
+        return values.getOrDefault(name, getSetting(name).defaultValue());
+    }
+
+    /** Sets a value, or the default if it is null, until the end of the transaction if {@code isLocal}. */
+    void setValue(String name, @Nullable String value, boolean isLocal) {
+        if (valuesAfterCommit == null) {
+            valuesAfterCommit = new HashMap<>(values);
+            valuesAfterRollback = new HashMap<>(values);
+        }
+        storeValue(values, name, value);
+        if (!isLocal) {
+            storeValue(valuesAfterCommit, name, value);
+        }
+    }
+
+    void endTransaction(boolean isCommitted) {
+        Map<String, String> nextValues = isCommitted ? valuesAfterCommit : valuesAfterRollback;
+        if (nextValues != null) {
+            values = nextValues;
+        }
+        valuesAfterCommit = null;
+        valuesAfterRollback = null;
+    }
+
+    long getStatementTimeoutMillis() {
+        return parseMillis(getValue(STATEMENT_TIMEOUT));
+    }
+
+    /** Returns the options of a read on a connection that has seen {@code seenTimestamp}. */
+    ReadOptions getReadOptions(long seenTimestamp) {
+        String maxStaleness = getValue(MAX_STALENESS);
+        String minTimestamp = getValue(MIN_TIMESTAMP);
+        boolean isStrict = maxStaleness.equalsIgnoreCase(OFF);
+        boolean hasMinTimestamp = !minTimestamp.equalsIgnoreCase(OFF);
+        if (!isStrict && !hasMinTimestamp) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_REQUEST,
+                    "max_staleness requires min_timestamp: SET it to the highest timestamp that this client has seen,"
+                            + " or to 0 if it has seen none");
+        }
+        return new ReadOptions(
+                null,
+                isStrict ? null : parseMillis(maxStaleness),
+                Math.max(seenTimestamp, hasMinTimestamp ? Long.parseLong(minTimestamp) : 0));
+    }
+
+    private static void storeValue(Map<String, String> target, String name, @Nullable String value) {
+        if (value == null && name.equals("all")) {
+            target.clear();
+            return;
+        }
+        Setting setting = getSetting(name);
+        if (value != null && !setting.pattern().matcher(value).matches()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "unsupported value for parameter \"%s\": \"%s\" (the default is \"%s\")",
+                    name,
+                    value,
+                    setting.defaultValue());
+        }
+        if (value == null || !setting.isMutable()) {
+            target.remove(name);
+            return;
+        }
+        if (setting.pattern().pattern().contains(DURATION) && !value.equalsIgnoreCase(OFF)) {
+            parseMillis(value);
+        }
+        target.put(name, value);
+    }
+
+    /** Parses a duration such as {@code 2s}; a bare number is in milliseconds. */
+    private static long parseMillis(String text) {
+        if (Character.isDigit(text.charAt(text.length() - 1))) {
+            return (long) Double.parseDouble(text);
+        }
+        ValuePool pool = new ValuePool();
+        Interval interval =
+                Interval.fromWord(TextInput.parse(text.toLowerCase(Locale.ROOT), DataType.INTERVAL, pool), pool);
+        return TimeUnit.DAYS.toMillis(interval.months() * 30L + interval.days()) + interval.microseconds() / 1000;
+    }
+
+    private static Setting getSetting(String name) {
+        Setting setting = SETTINGS.get(name);
+        if (setting == null) {
+            throw LockstepException.format(
+                    ErrorCode.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
+        }
+        return setting;
+    }
+
+    private static Setting defineMutable(String defaultValue, String pattern) {
+        return new Setting(defaultValue, Pattern.compile(pattern, Pattern.CASE_INSENSITIVE), true);
+    }
+
+    private static Setting defineFixed(String value, String pattern) {
+        return new Setting(value, Pattern.compile(pattern, Pattern.CASE_INSENSITIVE), false);
+    }
+
+    private static Setting defineConstant(String value) {
+        return defineFixed(value, Pattern.quote(value));
+    }
+}

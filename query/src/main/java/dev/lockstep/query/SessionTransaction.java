@@ -1,0 +1,124 @@
+package dev.lockstep.query;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.sql.statement.Statement.ChangeCatalog;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one transaction, implicit or in a block: its snapshot, its DDL and its writes. */
+final class SessionTransaction {
+    private final Backend backend;
+    private final Waiter waiter;
+    private final PendingWrites writes;
+    private final long startTimestamp = System.currentTimeMillis();
+    private @Nullable PendingCatalog pendingCatalog;
+    private @Nullable Snapshot snapshot;
+    private boolean isReadOnly;
+
+    /** {@code writes} is empty; sessions reuse its buffers between transactions. */
+    SessionTransaction(Backend backend, Waiter waiter, PendingWrites writes) {
+        this.backend = backend;
+        this.waiter = waiter;
+        this.writes = writes;
+    }
+
+    /** Returns the value of {@code now()} outside views: the snapshot's timestamp, or the time of the start. */
+    long getNowTimestamp() {
+        return snapshot != null ? snapshot.timestamp() : startTimestamp;
+    }
+
+    void setReadOnly() {
+        isReadOnly = true;
+    }
+
+    PendingWrites openWrites() {
+        checkWritable();
+        return writes;
+    }
+
+    /** Returns the catalog with this transaction's DDL, or null if it has none. */
+    @Nullable
+    Catalog findPendingCatalog() {
+        return pendingCatalog == null ? null : pendingCatalog.getCatalog();
+    }
+
+    ChangeCatalog applyCatalogChange(Function<Catalog, ChangeCatalog> statement) {
+        checkWritable();
+        if (pendingCatalog == null) {
+            pendingCatalog = new PendingCatalog(waiter.await(backend.fetchCatalog()));
+            writes.holdChunks();
+        }
+        ChangeCatalog change = pendingCatalog.apply(statement);
+        for (int tableId : writes.getWrittenTableIds()) {
+            if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
+                throw new LockstepException(
+                        ErrorCode.FEATURE_NOT_SUPPORTED,
+                        "dropping a table that this transaction has written is not supported; commit first");
+            }
+        }
+        return change;
+    }
+
+    /** Returns the snapshot that all reads of the transaction share; the first call's options choose it. */
+    Snapshot acquireSnapshot(ReadOptions options) {
+        if (snapshot == null) {
+            snapshot = waiter.await(backend.acquireSnapshot(options));
+        }
+        Long asOfTimestamp = options.asOfTimestamp();
+        if (asOfTimestamp != null && asOfTimestamp != snapshot.timestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "AS OF %d differs from timestamp=%d, which this transaction already reads",
+                    asOfTimestamp,
+                    snapshot.timestamp());
+        }
+        return snapshot;
+    }
+
+    /** Refuses a query whose PostgreSQL answer would depend on this transaction's uncommitted changes. */
+    void checkReadable(LogicalPlan plan, Catalog committedCatalog) {
+        if (pendingCatalog != null || !writes.getWrittenTableIds().isEmpty()) {
+            checkReadable(plan, committedCatalog, new HashSet<>());
+        }
+    }
+
+    /** Commits the DDL and then the writes. Returns the writes' timestamp, if there are any. */
+    OptionalLong commit() {
+        boolean hasWrites = !writes.getWrittenTableIds().isEmpty();
+        if (pendingCatalog != null) {
+            pendingCatalog.commit(backend, waiter, !hasWrites);
+        }
+        return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
+    }
+
+    private void checkReadable(LogicalPlan plan, Catalog committedCatalog, Set<Integer> visitedIds) {
+        for (int relationId : LogicalPlans.getScannedRelationIds(plan)) {
+            boolean isNew = pendingCatalog != null && committedCatalog.findRelation(relationId) == null;
+            if (isNew || writes.getWrittenTableIds().contains(relationId)) {
+                Catalog catalog = pendingCatalog != null ? pendingCatalog.getCatalog() : committedCatalog;
+                throw LockstepException.format(
+                        ErrorCode.FEATURE_NOT_SUPPORTED,
+                        "reading a transaction's own uncommitted changes to \"%s\" is not supported; commit first",
+                        catalog.getRelation(relationId).name());
+            }
+            if (visitedIds.add(relationId) && committedCatalog.findRelation(relationId) instanceof CatalogView view) {
+                checkReadable(view.plan(), committedCatalog, visitedIds);
+            }
+        }
+    }
+
+    private void checkWritable() {
+        if (isReadOnly) {
+            throw new LockstepException(ErrorCode.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
+        }
+    }
+}

@@ -1,0 +1,307 @@
+package dev.lockstep.query;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.StatementResult.Command;
+import dev.lockstep.query.StatementResult.Rows;
+import dev.lockstep.query.read.Explainer;
+import dev.lockstep.query.read.QueryRunner;
+import dev.lockstep.query.read.TextRows;
+import dev.lockstep.query.write.CopyWriter;
+import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.query.write.WriteTranslator;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.statement.Statement.Select;
+import dev.lockstep.sql.statement.StatementDescription;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one connection's statements. Its methods block, and only {@link #cancel} may be called concurrently.
+ *
+ * <p>As in PostgreSQL, statements outside a block form an implicit transaction that {@link #sync} commits. A failure
+ * rolls an implicit transaction back, and leaves a block {@link TransactionStatus#FAILED}.
+ */
+public final class SqlSession {
+    private final Backend backend;
+    private final Waiter waiter = new Waiter();
+    private final SessionSettings settings = new SessionSettings();
+    private final SessionBinder binder;
+    private final PendingWrites writes;
+    private @Nullable SessionTransaction transaction;
+    private TransactionStatus status = TransactionStatus.IDLE;
+    private long lastCommitTimestamp;
+    private long lastReadTimestamp;
+    private long seenTimestamp;
+
+    /** The caller has authenticated {@code userName}. */
+    public SqlSession(Backend backend, String userName) {
+        this.backend = backend;
+        this.binder = new SessionBinder(backend, waiter, userName);
+        this.writes = new PendingWrites(backend, waiter);
+    }
+
+    public TransactionStatus getTransactionStatus() {
+        return status;
+    }
+
+    public SessionSettings getSettings() {
+        return settings;
+    }
+
+    /** Returns the timestamp of the last transaction with writes, or 0. */
+    public long getLastCommitTimestamp() {
+        return lastCommitTimestamp;
+    }
+
+    /** Returns the timestamp of the last read, or 0. */
+    public long getLastReadTimestamp() {
+        return lastReadTimestamp;
+    }
+
+    /** Keeps later reads at or above a timestamp that the connection has delivered by other means, such as a feed. */
+    public void observeTimestamp(long timestamp) {
+        seenTimestamp = Math.max(seenTimestamp, timestamp);
+    }
+
+    /** Resolves parameter types and result columns. A declared type of UNKNOWN is inferred. */
+    public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
+        return runStatement(() -> {
+            StatementDescription description =
+                    binder.describe(openTransaction().findPendingCatalog(), parsed, declaredTypes);
+            return new PreparedStatement(parsed, description.parameterTypes(), description.resultColumns());
+        });
+    }
+
+    public StatementResult execute(PreparedStatement prepared, List<Literal> values) {
+        StatementResult result = execute(prepared.parsed(), values);
+        if (result instanceof Rows rows && !hasSameKinds(rows.columns(), prepared.columns())) {
+            rows.cursor().close();
+            abort();
+            throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        return result;
+    }
+
+    public StatementResult execute(ParsedStatement parsed, List<Literal> values) {
+        return runStatement(() -> dispatch(parsed, values));
+    }
+
+    /** Runs the query of a cursor or of a COPY TO, as {@link StatementResult.Protocol} returned it. */
+    public Rows executeSelect(Select select) {
+        return runStatement(() -> runSelect(select, settings.getReadOptions(seenTimestamp)));
+    }
+
+    /** Runs SELECT statements at one timestamp and returns it. {@code handler} reads each result, in order. */
+    public long executeQueries(List<String> queries, ReadOptions options, Consumer<Rows> handler) {
+        long timestamp = runStatement(() -> {
+            Snapshot snapshot = null;
+            for (String query : queries) {
+                Select select = bindSelect(query, options);
+                snapshot = acquireSnapshot(select, options);
+                Rows rows = runSelect(select, options);
+                try (var _ = rows.cursor()) {
+                    handler.accept(rows);
+                }
+            }
+            return (snapshot != null ? snapshot : openTransaction().acquireSnapshot(options)).timestamp();
+        });
+        sync();
+        return timestamp;
+    }
+
+    /** Runs a script as one simple query and commits it. {@code handler} reads each result's rows, in order. */
+    public void executeScript(String script, Consumer<Rows> handler) {
+        runStatement(() -> {
+            for (ParsedStatement parsed : SqlParser.parse(script)) {
+                switch (dispatch(parsed, List.of())) {
+                    case Command _ -> {}
+                    case Rows rows -> {
+                        try (var _ = rows.cursor()) {
+                            handler.accept(rows);
+                        }
+                    }
+                    default ->
+                        throw LockstepException.format(
+                                ErrorCode.FEATURE_NOT_SUPPORTED, "\"%s\" needs a PostgreSQL connection", parsed.text());
+                }
+            }
+            return this;
+        });
+        sync();
+    }
+
+    /** Commits the implicit transaction, if one is open. */
+    public void sync() {
+        if (status == TransactionStatus.IDLE && transaction != null) {
+            runStatement(this::commit);
+        }
+    }
+
+    /** Records a failure that the session did not throw itself, such as one from a cursor or a COPY's input. */
+    public void abort() {
+        boolean isInBlock = status != TransactionStatus.IDLE;
+        endTransaction(false);
+        status = isInBlock ? TransactionStatus.FAILED : TransactionStatus.IDLE;
+    }
+
+    /** Makes the running statement fail with QUERY_CANCELED. */
+    public void cancel() {
+        waiter.cancel();
+    }
+
+    private <T> T runStatement(Supplier<T> action) {
+        waiter.beginStatement(settings.getStatementTimeoutMillis());
+        try {
+            return action.get();
+        } catch (RuntimeException failure) {
+            abort();
+            throw failure;
+        }
+    }
+
+    private StatementResult dispatch(ParsedStatement parsed, List<Literal> values) {
+        if (status == TransactionStatus.FAILED) {
+            return endFailedBlock(parsed);
+        }
+        SessionTransaction current = openTransaction();
+        Statement statement = binder.bind(current.findPendingCatalog(), parsed, values);
+        return switch (statement) {
+            case Select select -> {
+                ReadOptions options = settings.getReadOptions(seenTimestamp);
+                yield runSelect(rebindAtSnapshot(select, parsed, values, options), options);
+            }
+            case Statement.Insert insert -> new Command(createTranslator().addInsert(insert));
+            case Statement.Update update -> new Command(createTranslator().addUpdate(update));
+            case Statement.Delete delete -> new Command(createTranslator().addDelete(delete));
+            case Statement.Truncate truncate -> new Command(createTranslator().addTruncate(truncate));
+            case Statement.CopyFrom copy ->
+                new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current.getNowTimestamp()));
+            case Statement.ChangeCatalog _ -> {
+                Statement.ChangeCatalog change = current.applyCatalogChange(
+                        catalog -> (Statement.ChangeCatalog) binder.bindAgainst(catalog, parsed, values));
+                yield new Command(change.commandTag(), change.notices());
+            }
+            case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
+            case Statement.ExplainView explain -> new Explainer(backend, waiter).explainView(explain);
+            case Statement.Begin begin -> beginBlock(begin);
+            case Statement.Commit _ -> commit();
+            case Statement.Rollback _ -> rollBack();
+            case Statement.SetVariable set -> {
+                settings.setValue(set.name(), set.value(), set.isLocal());
+                yield new Command(set.value() == null ? "RESET" : "SET");
+            }
+            case Statement.ShowVariable show -> TextRows.create("SHOW", show.name(), List.of(getVariable(show.name())));
+            default -> new StatementResult.Protocol(statement);
+        };
+    }
+
+    private Command endFailedBlock(ParsedStatement parsed) {
+        if (!SessionBinder.isEndOfBlock(parsed)) {
+            throw new LockstepException(
+                    ErrorCode.TRANSACTION_ABORTED,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+        return rollBack();
+    }
+
+    private Select bindSelect(String query, ReadOptions options) {
+        List<ParsedStatement> statements = SqlParser.parse(query);
+        if (statements.size() != 1 || !(binder.bind(null, statements.getFirst(), List.of()) instanceof Select select)) {
+            throw LockstepException.format(ErrorCode.INVALID_REQUEST, "query \"%s\" must be one SELECT", query);
+        }
+        return rebindAtSnapshot(select, statements.getFirst(), List.of(), options);
+    }
+
+    /** Binds the query again if the snapshot reveals DDL that the cached catalog lacked. */
+    private Select rebindAtSnapshot(Select select, ParsedStatement parsed, List<Literal> values, ReadOptions options) {
+        if (!QueryRunner.needsSnapshot(select) || openTransaction().findPendingCatalog() != null) {
+            return select;
+        }
+        Catalog catalog = acquireSnapshot(select, options).catalog();
+        return catalog.getVersion() > binder.getLastCatalogVersion()
+                ? (Select) binder.bindAgainst(catalog, parsed, values)
+                : select;
+    }
+
+    private Rows runSelect(Select select, ReadOptions options) {
+        Snapshot snapshot = QueryRunner.needsSnapshot(select)
+                ? acquireSnapshot(select, options)
+                : new Snapshot(0, backend.getCachedCatalog());
+        openTransaction().checkReadable(select.plan(), snapshot.catalog());
+        return new Rows("SELECT", select.columns(), new QueryRunner(backend, waiter, snapshot).run(select));
+    }
+
+    private Snapshot acquireSnapshot(Select select, ReadOptions options) {
+        Long asOfTimestamp = select.asOfTimestamp();
+        Snapshot snapshot = openTransaction()
+                .acquireSnapshot(asOfTimestamp == null ? options : new ReadOptions(asOfTimestamp, null, 0));
+        lastReadTimestamp = snapshot.timestamp();
+        observeTimestamp(lastReadTimestamp);
+        return snapshot;
+    }
+
+    private String getVariable(String name) {
+        return switch (name) {
+            case "last_commit_timestamp" -> Long.toString(lastCommitTimestamp);
+            case "last_read_timestamp" -> Long.toString(lastReadTimestamp);
+            default -> settings.getValue(name);
+        };
+    }
+
+    private WriteTranslator createTranslator() {
+        return new WriteTranslator(
+                openTransaction().openWrites(), openTransaction().getNowTimestamp());
+    }
+
+    private SessionTransaction openTransaction() {
+        if (transaction == null) {
+            transaction = new SessionTransaction(backend, waiter, writes);
+        }
+        return transaction;
+    }
+
+    private Command beginBlock(Statement.Begin begin) {
+        status = TransactionStatus.IN_BLOCK;
+        if (begin.readOnly()) {
+            openTransaction().setReadOnly();
+        }
+        return new Command("BEGIN");
+    }
+
+    private Command commit() {
+        status = TransactionStatus.IDLE;
+        openTransaction().commit().ifPresent(timestamp -> lastCommitTimestamp = timestamp);
+        observeTimestamp(lastCommitTimestamp);
+        endTransaction(true);
+        return new Command("COMMIT");
+    }
+
+    private Command rollBack() {
+        status = TransactionStatus.IDLE;
+        endTransaction(false);
+        return new Command("ROLLBACK");
+    }
+
+    private void endTransaction(boolean isCommitted) {
+        transaction = null;
+        writes.clear();
+        settings.endTransaction(isCommitted);
+    }
+
+    private static boolean hasSameKinds(List<Column> actual, List<Column> described) {
+        return described.isEmpty() || getKinds(actual).equals(getKinds(described));
+    }
+
+    private static List<?> getKinds(List<Column> columns) {
+        return columns.stream().map(column -> column.type().kind()).toList();
+    }
+}

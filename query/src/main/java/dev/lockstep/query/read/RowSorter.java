@@ -1,0 +1,64 @@
+package dev.lockstep.query.read;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.value.WordComparator;
+import dev.lockstep.plan.logical.SortKey;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Sorts a whole result in memory for its ORDER BY. */
+final class RowSorter {
+    private static final long MAX_WORD_COUNT = 32 << 20;
+    private static final long MAX_POOL_BYTES = 256 << 20;
+
+    private RowSorter() {}
+
+    /** The expressions of {@code ordering} are column references. The source must not sweep the pool. */
+    static Batch sortRows(RowSource source, int columnCount, List<SortKey> ordering, ValuePool pool) {
+        Batch rows = new Batch(columnCount);
+        for (Batch batch; (batch = source.fetchBatch()) != null; ) {
+            rows.appendAll(batch);
+            if ((long) rows.getRowCount() * (columnCount + 1) > MAX_WORD_COUNT
+                    || pool.getSizeBytes() > MAX_POOL_BYTES) {
+                throw LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "ORDER BY cannot sort %d or more of these rows; add a LIMIT",
+                        rows.getRowCount());
+            }
+        }
+        int[] order = IntStream.range(0, rows.getRowCount()).toArray();
+        IntArrays.mergeSort(
+                order,
+                ordering.stream()
+                        .map(key -> createComparator(rows, key, pool))
+                        .reduce(IntComparator::thenComparing)
+                        .orElseThrow());
+        Batch sorted = new Batch(columnCount, order.length);
+        for (int row : order) {
+            sorted.appendRow(rows, row, rows.getWeight(row));
+        }
+        return sorted;
+    }
+
+    private static IntComparator createComparator(Batch rows, SortKey key, ValuePool pool) {
+        long[] words = rows.getColumn(((ColumnReference) key.expression()).index());
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (Words.isError(words[row])) {
+                throw LockstepException.fromErrorWord(words[row]);
+            }
+        }
+        WordComparator comparator = WordComparator.forType(key.expression().type());
+        int direction = key.descending() ? -1 : 1;
+        int nullDirection = key.nullsFirst() ? -1 : 1;
+        return (left, right) -> words[left] == Words.NULL || words[right] == Words.NULL
+                ? nullDirection * Integer.signum(Boolean.compare(words[left] == Words.NULL, words[right] == Words.NULL))
+                : direction * Integer.signum(comparator.compare(words[left], words[right], pool));
+    }
+}

@@ -1,0 +1,188 @@
+package dev.lockstep.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Values;
+import dev.lockstep.query.StatementResult.Rows;
+import dev.lockstep.sql.parser.SqlParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class SqlSessionTest {
+    private final EmbeddedBackend backend = new EmbeddedBackend(3);
+    private final SqlSession session = backend.openSession();
+    private final SqlSession otherSession = backend.openSession();
+
+    @BeforeEach
+    void createSchema() {
+        run("""
+            CREATE TABLE accounts (id bigint PRIMARY KEY, owner text, balance numeric(6,2) NOT NULL);
+            CREATE MATERIALIZED VIEW total AS SELECT sum(balance) AS amount FROM accounts;
+            INSERT INTO accounts VALUES (1, 'first owner', 10), (2, NULL, 20), (3, 'third', 30);
+            """);
+    }
+
+    @AfterEach
+    void closeBackend() {
+        backend.close();
+    }
+
+    @Test
+    void hidesABlockUntilItCommits() {
+        run("BEGIN; UPDATE accounts SET balance = balance + 5.5 WHERE id = 1");
+        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("60.00");
+        run("UPDATE accounts SET balance = balance * 2 WHERE id = 2; DELETE FROM accounts WHERE balance = 30; COMMIT");
+        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("55.50");
+    }
+
+    @Test
+    void readsOneTimestampInABlock() {
+        run("BEGIN; SELECT * FROM total");
+        run(otherSession, "DELETE FROM accounts WHERE id = 1");
+        assertThat(run("SELECT count(*) FROM accounts")).containsExactly("3");
+        run("COMMIT");
+        assertThat(run("SELECT count(*) FROM accounts")).containsExactly("2");
+    }
+
+    @Test
+    void readsAnEarlierTimestamp() {
+        String timestamp = run("SHOW last_commit_timestamp").getFirst();
+        run("TRUNCATE accounts");
+        assertThat(run("SELECT * FROM total AS OF " + timestamp)).containsExactly("60.00");
+        assertThat(run("SHOW last_read_timestamp")).containsExactly(timestamp);
+    }
+
+    @Test
+    void refusesToReadItsOwnUncommittedWritesAndFailsTheBlock() {
+        run("BEGIN; INSERT INTO accounts VALUES (4, NULL, 1)");
+        assertFails("SELECT * FROM total", ErrorCode.FEATURE_NOT_SUPPORTED);
+        assertFails("SELECT 1", ErrorCode.TRANSACTION_ABORTED);
+        run("COMMIT");
+        assertThat(run("SELECT * FROM total")).containsExactly("60.00");
+    }
+
+    @Test
+    void rollsBackTheWholeImplicitTransactionOnFailure() {
+        assertFails(
+                "CREATE TABLE notes (text text); DELETE FROM accounts; INSERT INTO accounts VALUES (5, NULL, NULL)",
+                ErrorCode.NOT_NULL_VIOLATION);
+        assertFails("SELECT * FROM notes", ErrorCode.UNDEFINED_TABLE);
+        assertThat(run("SELECT * FROM total")).containsExactly("60.00");
+    }
+
+    @Test
+    void rebindsDdlAfterAConcurrentChange() {
+        run("BEGIN; CREATE MATERIALIZED VIEW owners AS SELECT count(owner) FROM accounts");
+        run(otherSession, "CREATE TABLE notes (text text)");
+        run("COMMIT");
+        assertThat(run("SELECT * FROM owners; SELECT count(*) FROM notes")).containsExactly("2", "0");
+    }
+
+    @Test
+    void sortsAndLimitsResults() {
+        assertThat(run("SELECT id FROM accounts ORDER BY owner DESC")).containsExactly("2", "3", "1");
+        assertThat(run("SELECT id FROM accounts ORDER BY -balance LIMIT 1 OFFSET 1"))
+                .containsExactly("2");
+        assertThat(run("SELECT id FROM accounts LIMIT 2")).hasSize(2);
+        assertThat(run("SELECT 7 FROM accounts UNION ALL SELECT 7")).containsExactly("7", "7", "7", "7");
+    }
+
+    @Test
+    void reportsAnOverflowUntilTheRowIsReplaced() {
+        run("UPDATE accounts SET balance = balance + 9999 WHERE id = 1");
+        assertFails("SELECT * FROM total", ErrorCode.NUMERIC_OUT_OF_RANGE);
+        assertFails("SELECT * FROM accounts", ErrorCode.NUMERIC_OUT_OF_RANGE);
+        run("INSERT INTO accounts VALUES (1, NULL, 0)");
+        assertThat(run("SELECT * FROM total")).containsExactly("50.00");
+    }
+
+    @Test
+    void roundsTheSumRatherThanTheAddend() {
+        run("UPDATE accounts SET balance = balance - 0.005 WHERE id = 1");
+        assertThat(run("SELECT balance FROM accounts WHERE id = 1")).containsExactly("10.00");
+    }
+
+    @Test
+    void appliesConflictActions() {
+        run("INSERT INTO accounts VALUES (1, NULL, 1), (9, NULL, 1) ON CONFLICT (id) DO UPDATE"
+                + " SET balance = accounts.balance + excluded.balance");
+        run("INSERT INTO accounts VALUES (2, NULL, 0) ON CONFLICT DO NOTHING");
+        assertThat(run("SELECT * FROM total")).containsExactly("62.00");
+    }
+
+    @Test
+    void commitsACopyOfSeveralChunksAtomically() {
+        var copy = (StatementResult.CopyIn) session.execute(
+                SqlParser.parse("COPY accounts (id, balance) FROM STDIN").getFirst(), List.of());
+        for (long id = 100; id < 20_100; id++) {
+            copy.writer().appendRow(new long[] {id, 1});
+        }
+        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("60.00");
+        session.sync();
+        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("260.00");
+    }
+
+    @Test
+    void enforcesGrants() {
+        run("CREATE USER reader PASSWORD 'secret'; GRANT READ ON total TO reader");
+        SqlSession reader = new SqlSession(backend, "reader");
+        assertThat(run(reader, "SELECT * FROM total")).containsExactly("60.00");
+        assertThatThrownBy(() -> run(reader, "DELETE FROM accounts")).hasMessageContaining("permission denied");
+    }
+
+    @Test
+    void scopesAndValidatesSettings() {
+        run("BEGIN; SET LOCAL statement_timeout = '2s'; SET application_name = 'desk'; COMMIT");
+        assertThat(run("SHOW statement_timeout; SHOW application_name")).containsExactly("0", "desk");
+        assertFails("SET timezone = 'Europe/Rome'", ErrorCode.INVALID_PARAMETER_VALUE);
+        assertFails("SET max_staleness = '1s'; SELECT * FROM total", ErrorCode.INVALID_REQUEST);
+        assertThat(run("SET max_staleness = '1s'; SET min_timestamp = 0; SELECT * FROM total"))
+                .containsExactly("60.00");
+    }
+
+    @Test
+    void explainsSharedOperators() {
+        assertThat(String.join("\n", run("EXPLAIN SELECT sum(balance) FROM accounts")))
+                .contains("Aggregate", "shared");
+    }
+
+    private void assertFails(String script, ErrorCode expectedCode) {
+        assertThatThrownBy(() -> run(script))
+                .isInstanceOfSatisfying(
+                        LockstepException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+    }
+
+    private List<String> run(String script) {
+        return run(session, script);
+    }
+
+    private static List<String> run(SqlSession target, String script) {
+        List<String> lines = new ArrayList<>();
+        target.executeScript(script, rows -> formatRows(rows, lines));
+        return lines;
+    }
+
+    private static void formatRows(Rows rows, List<String> lines) {
+        for (Batch batch; (batch = rows.cursor().fetchBatch()) != null; ) {
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                StringJoiner line = new StringJoiner("|");
+                for (int column = 0; column < batch.getColumnCount(); column++) {
+                    line.add(String.valueOf(Values.toObject(
+                            batch.getWord(column, row),
+                            rows.columns().get(column).type(),
+                            rows.cursor().getPool())));
+                }
+                lines.add(line.toString());
+            }
+        }
+    }
+}
