@@ -6,6 +6,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that hold a lease on new records, and the newest timestamp that any of them has completed. */
 public final class RecordFollowers {
@@ -14,13 +15,17 @@ public final class RecordFollowers {
     private final Messenger messenger;
     private final Map<Address, Long> leaseEndMillis = new LinkedHashMap<>();
     private long completedTimestamp;
+    private @Nullable TimestampRecord lastRecord;
 
     public RecordFollowers(Messenger messenger) {
         this.messenger = messenger;
     }
 
+    /** A new follower gets the last published record at once, because the next may wait for its progress. */
     public void renewLease(Address follower) {
-        leaseEndMillis.put(follower, getNowMillis() + LEASE_MILLIS);
+        if (leaseEndMillis.put(follower, getNowMillis() + LEASE_MILLIS) == null && lastRecord != null) {
+            messenger.send(follower, SequencerProtocol.RECORD, lastRecord);
+        }
     }
 
     public void recordProgress(long timestamp) {
@@ -32,6 +37,7 @@ public final class RecordFollowers {
     }
 
     void publishRecord(TimestampRecord record) {
+        lastRecord = record;
         long nowMillis = getNowMillis();
         leaseEndMillis.values().removeIf(endMillis -> endMillis < nowMillis);
         messenger.multicast(leaseEndMillis.keySet(), SequencerProtocol.RECORD, record);

@@ -6,7 +6,6 @@ import dev.lockstep.sequencer.raft.RaftProtocol.Body;
 import dev.lockstep.sequencer.raft.RaftProtocol.Candidacy;
 import dev.lockstep.sequencer.raft.RaftProtocol.Envelope;
 import dev.lockstep.sequencer.raft.RaftProtocol.Install;
-import dev.lockstep.sequencer.raft.RestartGate.Admission;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import io.microraft.RaftEndpoint;
@@ -25,13 +24,15 @@ final class RaftPeers implements Transport {
     private final Messenger messenger;
     private final RaftStorage storage;
     private final MemberSamples samples;
-    private final Admission admission;
+    private final RestartGate gate;
+    private final Member local;
 
-    RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, Admission admission) {
+    RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local) {
         this.messenger = messenger;
         this.storage = storage;
         this.samples = samples;
-        this.admission = admission;
+        this.gate = gate;
+        this.local = local;
     }
 
     @Override
@@ -54,7 +55,7 @@ final class RaftPeers implements Transport {
         int senderIndex = envelope.roster().getAddresses().indexOf(source);
         if (senderIndex < 0
                 || !isCurrent(envelope.roster(), senderIndex)
-                || !isCurrent(envelope.roster(), admission.member().index())
+                || !isCurrent(envelope.roster(), local.index())
                 || isBelowFloor(envelope.body())) {
             return;
         }
@@ -90,7 +91,7 @@ final class RaftPeers implements Transport {
     }
 
     private boolean isBelowFloor(Body body) {
-        return body instanceof Candidacy candidacy && candidacy.position().isBelow(admission.floor());
+        return body instanceof Candidacy candidacy && gate.isBelowFloor(candidacy.position());
     }
 
     private void sendEnvelope(Member target, int term, Body body) {

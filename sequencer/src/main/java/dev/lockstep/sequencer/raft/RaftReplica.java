@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.raft.RaftProtocol.Envelope;
 import dev.lockstep.sequencer.raft.RaftProtocol.ProbeResponse;
-import dev.lockstep.sequencer.raft.RestartGate.Admission;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
@@ -19,7 +18,6 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.report.RaftNodeReport;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The group's size is fixed. A replacement is the same member with an empty disk at a new address.
  */
 public final class RaftReplica {
-    private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(100);
 
-    private record Admitted(Admission admission, RaftNodeImpl node, RaftModels models, RaftPeers peers) {}
+    private record Admitted(RestartGate gate, Member member, RaftNodeImpl node, RaftModels models, RaftPeers peers) {}
 
     private final Messenger messenger;
     private final Environment environment;
@@ -43,7 +40,6 @@ public final class RaftReplica {
     private final StateMachineAdapter machine;
     private final Runnable onLeadershipChange;
     private @Nullable Admitted admitted;
-    private boolean isCaughtUp;
 
     private RaftReplica(
             Messenger messenger,
@@ -71,7 +67,7 @@ public final class RaftReplica {
             Runnable leadershipListener) {
         return RaftStorage.open(messenger.getEnvironment()).thenApply(storage -> {
             RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, leadershipListener);
-            new RestartGate(messenger, configuration, storage, replica::startNode).probeMembers();
+            new RestartGate(messenger, configuration, storage, replica::mergeRoster, replica::startNode).probeMembers();
             return replica;
         });
     }
@@ -90,7 +86,7 @@ public final class RaftReplica {
 
     /** Returns whether this member has passed the restart gate and holds everything that the others had at its start. */
     public boolean isCaughtUp() {
-        return isCaughtUp;
+        return admitted != null && admitted.gate.isCaughtUp();
     }
 
     public List<Address> getMembers() {
@@ -115,33 +111,22 @@ public final class RaftReplica {
                 .thenAccept(_ -> {});
     }
 
-    private void startNode(Admission admission) {
-        checkPosition(admission.member());
-        storage.saveTerm(admission.term(), admission.member());
+    private void startNode(RestartGate gate, Member member) {
+        checkPosition(member);
         RaftModels models = new RaftModels(getMembers().size());
-        RaftPeers peers = new RaftPeers(messenger, storage, samples, admission);
+        RaftPeers peers = new RaftPeers(messenger, storage, samples, gate, member);
         RaftStoreAdapter store = new RaftStoreAdapter(storage);
         RaftNode node = new RaftRuntime(environment, storage, samples)
                 .createNodeBuilder(configuration.snapshotEntryCount())
                 .setGroupId(RaftModels.GROUP_ID)
-                .setRestoredState(store.restoreState(admission.member(), models))
+                .setRestoredState(store.restoreState(member, models))
                 .setStore(store)
                 .setTransport(peers)
                 .setStateMachine(machine)
                 .setRaftNodeReportListener(this::handleReport)
                 .build();
-        admitted = new Admitted(admission, (RaftNodeImpl) node, models, peers);
+        admitted = new Admitted(gate, member, (RaftNodeImpl) node, models, peers);
         environment.whenComplete(node.start(), _ -> {}, environment::halt);
-        waitUntilCaughtUp(admission.floor());
-    }
-
-    private void waitUntilCaughtUp(LogPosition floor) {
-        if (storage.getLastPosition().isBelow(floor)) {
-            environment.getScheduler().schedule(CATCH_UP_POLL_INTERVAL, () -> waitUntilCaughtUp(floor));
-        } else {
-            storage.finishRebuilding();
-            storage.runWhenIdle(() -> isCaughtUp = true);
-        }
     }
 
     private void handleReport(RaftNodeReport report) {
@@ -184,7 +169,7 @@ public final class RaftReplica {
     }
 
     private void discardRestartedPeers(Admitted current, Roster known, Roster merged) {
-        Member local = current.admission.member();
+        Member local = current.member;
         checkPosition(local);
         for (int index = 0; index < merged.getSize(); index++) {
             if (index != local.index() && !merged.getIncarnation(index).equals(known.getIncarnation(index))) {

@@ -8,10 +8,12 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +31,9 @@ import org.slf4j.LoggerFactory;
  *       sent. Their answers give the highest term and log position to which it can have contributed.
  * </ol>
  *
- * The member then counts as having voted in that term, and takes no part in elections of logs below that position.
+ * The member then counts as having voted in that term, and takes no part in elections of logs below that position,
+ * the floor. The second round repeats until the member has caught up, because a floor that only one uncommitted log had
+ * reached disappears when that log's disk is lost.
  */
 final class RestartGate {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestartGate.class);
@@ -37,36 +41,54 @@ final class RestartGate {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
     private static final int PROBES_PER_WARNING = 100;
 
-    /** The member's position in the group, and the highest term and log position that the others reported. */
-    record Admission(Member member, int term, LogPosition floor) {}
-
     private final Messenger messenger;
     private final SequencerConfiguration configuration;
     private final RaftStorage storage;
-    private final Consumer<Admission> onAdmission;
+    private final BiConsumer<RestartGate, Member> onAdmission;
+    private final Consumer<Roster> onRoster;
     private final Cancellable timer;
     private Map<Address, ProbeResponse> responses = new TreeMap<>();
     private @Nullable Member claimedMember;
-    private boolean isFinished;
+    private @Nullable LogPosition floor;
+    private boolean isCaughtUp;
     private int probeCount;
 
     RestartGate(
             Messenger messenger,
             SequencerConfiguration configuration,
             RaftStorage storage,
-            Consumer<Admission> onAdmission) {
+            Consumer<Roster> onRoster,
+            BiConsumer<RestartGate, Member> onAdmission) {
         this.messenger = messenger;
         this.configuration = configuration;
         this.storage = storage;
+        this.onRoster = onRoster;
         this.onAdmission = onAdmission;
         this.timer = messenger.getEnvironment().getScheduler().scheduleRepeating(PROBE_INTERVAL, this::probeMembers);
     }
 
+    /** Returns whether the member's own durable log has reached the floor. */
+    boolean isCaughtUp() {
+        return isCaughtUp;
+    }
+
+    /** Returns whether a candidate whose log ends at {@code position} may lack an entry that this member has lost. */
+    boolean isBelowFloor(LogPosition position) {
+        return floor == null || position.isBelow(floor);
+    }
+
     void probeMembers() {
+        if (!isBelowFloor(storage.getLastPosition())) {
+            timer.cancel();
+            responses = new TreeMap<>();
+            storage.finishRebuilding();
+            storage.runWhenIdle(() -> isCaughtUp = true);
+            return;
+        }
         Map<Address, ProbeResponse> round = responses;
         List<Address> silentPeers =
                 getPeers().stream().filter(peer -> !round.containsKey(peer)).toList();
-        if (++probeCount % PROBES_PER_WARNING == 0) {
+        if (floor == null && ++probeCount % PROBES_PER_WARNING == 0) {
             LOGGER.warn("This sequencer cannot start until more of sequencers={} answer or are replaced", silentPeers);
         }
         for (Address peer : getPeers()) {
@@ -81,7 +103,7 @@ final class RestartGate {
     }
 
     private void handleResponse(Map<Address, ProbeResponse> round, Address peer, ProbeResponse response) {
-        if (isFinished) {
+        if (round != responses) {
             return;
         }
         checkState(
@@ -90,10 +112,7 @@ final class RestartGate {
                 peer,
                 response.roster().getAddresses(),
                 getRoster().getAddresses());
-        Roster merged = getRoster().merge(response.roster());
-        if (!merged.equals(getRoster())) {
-            storage.saveRoster(merged);
-        }
+        onRoster.accept(response.roster());
         round.put(peer, response);
         advanceRound();
     }
@@ -111,7 +130,7 @@ final class RestartGate {
         if (claimedMember == null) {
             claimPosition();
         } else {
-            admitMember(claimedMember);
+            finishRound(claimedMember);
         }
     }
 
@@ -139,16 +158,23 @@ final class RestartGate {
         probeMembers();
     }
 
-    private void admitMember(Member member) {
-        isFinished = true;
-        timer.cancel();
-        int term = storage.getMetadata().term();
-        LogPosition floor = LogPosition.EMPTY;
-        for (ProbeResponse response : responses.values()) {
-            term = Math.max(term, response.term());
-            floor = floor.isBelow(response.position()) ? response.position() : floor;
+    private void finishRound(Member member) {
+        List<ProbeResponse> answers = List.copyOf(responses.values());
+        LogPosition highest = answers.stream()
+                .map(ProbeResponse::position)
+                .max(Comparator.naturalOrder())
+                .orElse(LogPosition.EMPTY);
+        responses = new TreeMap<>();
+        if (floor == null) {
+            floor = highest;
+            int term = answers.stream()
+                    .mapToInt(ProbeResponse::term)
+                    .reduce(storage.getMetadata().term(), Math::max);
+            storage.saveTerm(term, member);
+            onAdmission.accept(this, member);
+        } else if (highest.isBelow(floor)) {
+            floor = highest;
         }
-        onAdmission.accept(new Admission(member, term, floor));
     }
 
     /** Returns the address under which the roster lists this member's position. */

@@ -1,0 +1,189 @@
+package dev.lockstep.log.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.GarbageFence;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.log.LogMember;
+import dev.lockstep.log.LogView;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LogNodeTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Simulation simulation = new Simulation(1);
+    private final Random random = new Random(1);
+    private final List<LogClient> clients = new ArrayList<>();
+    private final LogNode[] nodes = new LogNode[3];
+    private final List<SimulatedNode> machines = IntStream.range(0, 3)
+            .mapToObj(index -> simulation.addNode(new Address("log", index), environment -> {
+                Messenger messenger = new Messenger(environment);
+                nodes[index] = new LogNode(messenger, createClient(messenger));
+            }))
+            .toList();
+    private LogClient client;
+    private long viewVersion;
+
+    @BeforeEach
+    void startClient() {
+        simulation.addNode(new Address("client", 0), environment -> client = createClient(new Messenger(environment)));
+        publishView();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Lane.class)
+    void readsEverySliceAfterAllNodesLosePower(Lane lane) {
+        Map<BlobId, byte[]> blobs = new LinkedHashMap<>();
+        for (int sizeBytes : new int[] {0, 1, 32_767, 32_768, 32_769, 200_000}) {
+            byte[] data = createData(sizeBytes);
+            blobs.put(waitFor(client.write(data, lane)), data);
+        }
+
+        for (int restart = 0; restart < 2; restart++) {
+            machines.forEach(this::restartMachine);
+            blobs.forEach((blob, data) -> {
+                assertThat(waitFor(client.read(blob, lane))).isEqualTo(data);
+                for (int offset : new int[] {0, data.length / 3, Math.min(data.length, 32_768), data.length}) {
+                    int length = random.nextInt(data.length - offset + 1);
+                    assertThat(waitFor(client.read(new BlobSlice(blob, offset, length), lane)))
+                            .isEqualTo(Arrays.copyOfRange(data, offset, offset + length));
+                }
+            });
+        }
+    }
+
+    @Test
+    void masksOnePausedNode() {
+        machines.getFirst().pause();
+        long startMillis = simulation.getWallMillis();
+
+        for (int index = 0; index < 50; index++) {
+            byte[] data = createData(1_000);
+            assertThat(waitFor(client.read(waitFor(client.write(data, Lane.LIVE)), Lane.LIVE)))
+                    .isEqualTo(data);
+        }
+
+        assertThat(simulation.getWallMillis() - startMillis).isLessThan(250);
+    }
+
+    @Test
+    void refusesToAcknowledgeASingleCopy() {
+        machines.get(0).kill();
+        machines.get(1).kill();
+
+        assertThatThrownBy(() -> waitFor(client.write(new byte[1], Lane.LIVE)))
+                .hasMessageContaining("too few log nodes");
+    }
+
+    @Test
+    void refusesInputButAcceptsCheckpointsOnNearlyFullDisks() {
+        machines.forEach(machine -> machine.getDisk().setCapacityBytes(100 << 20));
+
+        assertThatThrownBy(() -> waitFor(client.write(new byte[1], Lane.LIVE)))
+                .cause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
+        assertThat(waitFor(client.read(waitFor(client.write(new byte[] {7}, Lane.BULK)), Lane.BULK)))
+                .containsExactly(7);
+    }
+
+    @Test
+    void refillsAnEmptyDisk() {
+        List<BlobId> blobs = writeBlobs(1_500, 100);
+        simulation.runFor(Duration.ofSeconds(5));
+        machines.getFirst().kill();
+        machines.getFirst().getDisk().wipe();
+
+        restartMachine(machines.getFirst());
+
+        simulation.runUntil(() -> nodes[0].getBlobCount() == blobs.size(), TIMEOUT);
+    }
+
+    @Test
+    void scrubsAndRepairsACorruptCopy() {
+        byte[] data = createData(100_000);
+        BlobId blob = waitFor(client.write(data, Lane.BULK));
+        machines.getFirst().getDisk().corruptRandomFile();
+
+        simulation.runUntil(() -> !nodes[0].containsBlob(blob), TIMEOUT);
+        simulation.runUntil(() -> nodes[0].containsBlob(blob), TIMEOUT);
+        machines.forEach(SimulatedNode::losePower);
+        machines.getFirst().start();
+
+        assertThat(waitFor(client.read(blob, Lane.BULK))).isEqualTo(data);
+    }
+
+    @Test
+    void reclaimsTheSpaceAroundAPinnedBlob() {
+        BlobId pinned = writeBlobs(50, 10_000).get(20);
+        GarbageFence fence = new GarbageFence(1, Set.of(pinned), Set.of());
+
+        for (int round = 0; round < 3; round++) {
+            Stream.of(nodes).forEach(node -> node.collectGarbage(fence));
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(machines).allMatch(machine -> machine.getDisk().getUsedBytes() < 11_000);
+        assertThat(waitFor(client.read(pinned, Lane.BULK))).hasSize(10_000);
+    }
+
+    private List<BlobId> writeBlobs(int count, int sizeBytes) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> waitFor(client.write(createData(sizeBytes), Lane.BULK)))
+                .toList();
+    }
+
+    private void restartMachine(SimulatedNode machine) {
+        machine.losePower();
+        machine.start();
+        publishView();
+    }
+
+    private LogClient createClient(Messenger messenger) {
+        clients.add(new LogClient(messenger));
+        return clients.getLast();
+    }
+
+    private void publishView() {
+        LogView view = new LogView(
+                ++viewVersion,
+                3,
+                machines.stream()
+                        .map(machine ->
+                                new LogMember(machine.getAddress(), "", "", viewVersion, LogMember.State.ACTIVE))
+                        .toList());
+        clients.forEach(each -> each.updateView(view));
+    }
+
+    private byte[] createData(int sizeBytes) {
+        byte[] data = new byte[sizeBytes];
+        random.nextBytes(data);
+        return data;
+    }
+
+    private <T> T waitFor(CompletableFuture<T> future) {
+        return simulation.runUntilComplete(future, TIMEOUT);
+    }
+}

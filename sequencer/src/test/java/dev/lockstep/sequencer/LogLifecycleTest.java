@@ -1,0 +1,94 @@
+package dev.lockstep.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LogLifecycleTest {
+    @Test
+    void deletesOnlyBlobsThatAreNeitherRetainedNorPinned() {
+        TestCluster cluster = new TestCluster(1, 3);
+        InputEntry sequenced = cluster.createEntry("producer", 1, 1, 0);
+        BlobId sequencedBlob = sequenced.chunks().getFirst().blob();
+        BlobId pinned = cluster.writeBlob(Lane.BULK);
+        long timestamp = ((EntryOutcome.Accepted) cluster.submitEntry(sequenced)).timestamp();
+        assertThat(updateWorkerState(cluster, 0, List.of(pinned))).isTrue();
+        InputEntry abandoned = cluster.createEntry(null, 0, 1, 0);
+
+        cluster.simulation.runFor(TestCluster.RETENTION.multipliedBy(2));
+        assertThat(cluster.submitEntry(abandoned)).isEqualTo(new EntryOutcome.Expired());
+        assertThat(cluster.countCopies(sequencedBlob)).isEqualTo(3);
+
+        assertThat(updateWorkerState(cluster, timestamp, List.of(pinned))).isTrue();
+        cluster.waitUntil(() -> cluster.countCopies(sequencedBlob) == 0
+                && cluster.countCopies(abandoned.chunks().getFirst().blob()) == 0);
+        assertThat(cluster.countCopies(pinned)).isEqualTo(3);
+        assertThat(cluster.waitForFailure(cluster.client.fetchRecords(0, 1))).isEqualTo(ErrorCode.TIMESTAMP_COMPACTED);
+        assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 1)))
+                .isEqualTo(new ProducerHistory(1, List.of()));
+        assertThat(updateWorkerState(cluster, timestamp, List.of(pinned, sequencedBlob)))
+                .isFalse();
+    }
+
+    @Test
+    void deletesAReleasedBlobBeforeTheRetentionEndsAndNeverPinsItAgain() {
+        TestCluster cluster = new TestCluster(1, 3);
+        BlobId blob = cluster.writeBlob(Lane.BULK);
+        updateWorkerState(cluster, 0, List.of(blob));
+
+        updateWorkerState(cluster, 0, List.of());
+
+        cluster.simulation.runUntil(() -> cluster.countCopies(blob) == 0, TestCluster.RETENTION.dividedBy(4));
+        assertThat(updateWorkerState(cluster, 0, List.of(blob))).isFalse();
+    }
+
+    @Test
+    void restoresThreeCopiesAfterALogNodeDies() {
+        TestCluster cluster = new TestCluster(1, 4);
+        List<BlobId> blobs = writePinnedBlobs(cluster);
+
+        cluster.logMachines.getFirst().kill();
+
+        assertThat(blobs).anyMatch(blob -> cluster.countCopies(blob) == 2);
+        cluster.waitUntil(() -> blobs.stream().allMatch(blob -> cluster.countCopies(blob) == 3));
+    }
+
+    @Test
+    void drainsALogNodeOnlyIfThreeOthersRemain() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<BlobId> blobs = writePinnedBlobs(cluster);
+        SimulatedNode leaving = cluster.logMachines.getFirst();
+        assertThat(cluster.waitForFailure(cluster.client.drainLogNode(leaving.getAddress())))
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+        cluster.addLogNode();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.waitFor(cluster.client.drainLogNode(leaving.getAddress()));
+        cluster.waitUntil(() ->
+                cluster.getLeader().getNodes().stream().anyMatch(node -> node.state() == NodeStatus.State.DRAINED));
+        leaving.kill();
+
+        assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
+    }
+
+    private static List<BlobId> writePinnedBlobs(TestCluster cluster) {
+        List<BlobId> blobs = IntStream.range(0, 30)
+                .mapToObj(_ -> cluster.writeBlob(Lane.BULK))
+                .toList();
+        assertThat(updateWorkerState(cluster, 0, blobs)).isTrue();
+        return blobs;
+    }
+
+    private static boolean updateWorkerState(TestCluster cluster, long replayFloorTimestamp, List<BlobId> liveBlobs) {
+        long version = cluster.getLeader().getWorkerState().version() + 1;
+        return cluster.waitFor(cluster.getLeader()
+                .compareAndSetWorkerState(new WorkerState(version, new byte[0], replayFloorTimestamp, liveBlobs)));
+    }
+}

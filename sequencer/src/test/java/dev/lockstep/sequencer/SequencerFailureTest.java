@@ -1,0 +1,118 @@
+package dev.lockstep.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.simulation.SimulatedDisk;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SequencerFailureTest {
+    @Test
+    void failsOverWithin750SimulatedMillis() {
+        for (int seed = 0; seed < 50; seed++) {
+            TestCluster cluster = new TestCluster(seed, 3);
+            InputEntry entry = cluster.createEntry("producer", 1, 1, 0);
+            long startMillis = cluster.simulation.getWallMillis();
+
+            cluster.getLeaderMachine().pause();
+            cluster.submitEntry(entry);
+
+            assertThat(cluster.simulation.getWallMillis() - startMillis)
+                    .as("seed=%d", seed)
+                    .isLessThan(750);
+        }
+    }
+
+    @Test
+    void commitsWithoutWaitingForTheLeadersSlowDisk() {
+        TestCluster cluster = new TestCluster(1, 3);
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        cluster.getLeaderMachine().getDisk().setLatency(Duration.ofSeconds(5));
+        long startMillis = cluster.simulation.getWallMillis();
+
+        cluster.submitEntry(entry);
+
+        assertThat(cluster.simulation.getWallMillis() - startMillis).isLessThan(50);
+    }
+
+    @Test
+    void electsALeaderWhenEveryDiskIsSlow() {
+        TestCluster cluster = new TestCluster(1, 3);
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        cluster.sequencerMachines.forEach(machine -> machine.getDisk().setLatency(Duration.ofMillis(250)));
+
+        cluster.getLeaderMachine().kill();
+
+        assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+    }
+
+    /** The entry is only on the leader and on a follower whose disk is then rolled back; the third member lacks it. */
+    @Test
+    void keepsAnEntryWhoseSecondCopyIsRolledBack() {
+        TestCluster cluster = new TestCluster(1, 3);
+        SimulatedNode leader = cluster.getLeaderMachine();
+        SimulatedNode forgetful = cluster.getFollowerMachines().get(0);
+        SimulatedNode lagging = cluster.getFollowerMachines().get(1);
+        SimulatedDisk.Snapshot oldDisk = forgetful.getDisk().takeSnapshot();
+        cluster.simulation.getNetwork().partition(List.of(leader.getAddress()), List.of(lagging.getAddress()));
+        cluster.submitEntry(cluster.createEntry("producer", 1, 1, 0));
+        leader.kill();
+        forgetful.kill();
+        forgetful.getDisk().rollBack(oldDisk);
+
+        forgetful.start();
+        assertThat(cluster.waitForFailure(cluster.client.getProducer("producer", 1, 1)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        cluster.simulation.getNetwork().heal();
+        leader.start();
+
+        assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 1)).lastSequence())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void rebuildsAnEmptyDiskFromASnapshotWithoutAnElection() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.submitEntry(cluster.createEntry("producer", 1, 7, 0));
+        cluster.waitUntil(() -> cluster.records.size() > 250);
+        SimulatedNode leader = cluster.getLeaderMachine();
+        SimulatedNode follower = cluster.getFollowerMachines().getFirst();
+        follower.kill();
+        follower.getDisk().wipe();
+
+        follower.start();
+        cluster.waitUntil(() -> cluster.sequencers.get(follower.getAddress()).isCaughtUp());
+
+        assertThat(cluster.getLeaderMachine()).isSameAs(leader);
+        leader.kill();
+        assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 7)).entries())
+                .hasSize(1);
+    }
+
+    @Test
+    void replacesADeadMemberWhileAnotherRestartsAndRefusesItsReturn() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.submitEntry(cluster.createEntry("producer", 1, 1, 0));
+        SimulatedNode restarting = cluster.getFollowerMachines().getFirst();
+        SimulatedNode dead = cluster.getLeaderMachine();
+        dead.kill();
+        restarting.kill();
+        restarting.start();
+        Address successor = new Address("successor", 0);
+
+        cluster.addSequencer(successor, dead.getAddress());
+
+        assertThat(cluster.submitEntry(cluster.createEntry("producer", 2, 1, 0)))
+                .isInstanceOf(EntryOutcome.Accepted.class);
+        cluster.waitUntil(() -> !cluster.client.getSequencers().contains(dead.getAddress()));
+        assertThat(cluster.client.getSequencers()).hasSize(3).contains(successor);
+        dead.start();
+        assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(5)))
+                .hasMessageContaining("has been replaced");
+    }
+}

@@ -1,0 +1,127 @@
+package dev.lockstep.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.sequencer.EntryOutcome.Accepted;
+import dev.lockstep.sequencer.EntryOutcome.Mismatch;
+import dev.lockstep.transport.simulation.SimulatedNetwork;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SequencingTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private final SequencerClient client = cluster.client;
+
+    @Test
+    void acceptsOnlyEntriesThatContinueTheProducersSequence() {
+        InputEntry first = cluster.createEntry("producer", 1, 3, 0);
+        InputEntry retry = cluster.createEntry("producer", 2, 4, 2);
+        Accepted firstOutcome = (Accepted) cluster.submitEntry(first);
+
+        assertThat(cluster.submitEntry(cluster.createEntry("producer", 5, 1, 0)))
+                .isEqualTo(new Mismatch(3));
+        assertThat(cluster.submitEntry(cluster.createEntry("producer", 2, 4, 0)))
+                .isEqualTo(new Mismatch(3));
+        Accepted retryOutcome = (Accepted) cluster.submitEntry(retry);
+
+        SequencedEntry sequencedRetry = new SequencedEntry(retryOutcome.timestamp(), 0, retry);
+        assertThat(cluster.waitFor(client.getProducer("producer", 3, 4)))
+                .isEqualTo(new ProducerHistory(
+                        5, List.of(new SequencedEntry(firstOutcome.timestamp(), 0, first), sequencedRetry)));
+        assertThat(cluster.waitFor(client.getProducer("producer", 4, 9)).entries())
+                .containsExactly(sequencedRetry);
+    }
+
+    @Test
+    void appliesPipelinedSubmissionsOnceAndInOrderOverAnUnreliableNetwork() {
+        List<InputEntry> entries = IntStream.range(0, 40)
+                .mapToObj(_ -> cluster.createEntry(null, 0, 1, 0))
+                .toList();
+        cluster.simulation.getNetwork().setFaults(new SimulatedNetwork.Faults(0.1, 0.3, 0.5, Duration.ofMillis(50)));
+
+        List<CompletableFuture<List<EntryOutcome>>> results =
+                entries.stream().map(entry -> client.submit(List.of(entry), 0)).toList();
+        cluster.simulation.runFor(Duration.ofMillis(40));
+        cluster.getLeaderMachine().kill();
+        results.forEach(cluster::waitFor);
+
+        assertThat(cluster.waitFor(client.fetchRecords(0, 10_000)))
+                .flatMap(TimestampRecord::entries)
+                .isEqualTo(entries);
+    }
+
+    @Test
+    void commitsOneOfTwoCompetingCatalogChanges() {
+        CompletableFuture<OptionalLong> first = client.compareAndSetCatalog(0, new byte[] {1}, false);
+        CompletableFuture<OptionalLong> second = client.compareAndSetCatalog(0, new byte[] {2}, false);
+
+        long timestamp = cluster.waitFor(first).orElseThrow();
+
+        assertThat(cluster.waitFor(second)).isEmpty();
+        assertThat(cluster.waitFor(client.getCatalog()).bytes()).containsExactly(1);
+        assertThat(cluster.waitFor(client.fetchRecords(timestamp - 1, 1))
+                        .getFirst()
+                        .catalog()
+                        .bytes())
+                .containsExactly(1);
+    }
+
+    @Test
+    void refusesInputValidatedBeforeAnInvalidatingCatalogChange() {
+        cluster.waitFor(client.compareAndSetCatalog(0, new byte[1], false));
+        assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isInstanceOf(Accepted.class);
+
+        cluster.waitFor(client.compareAndSetCatalog(1, new byte[1], true));
+
+        assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isEqualTo(new EntryOutcome.StaleCatalog(2));
+    }
+
+    @Test
+    void refusesInputButCommitsCatalogChangesWhileTheWorkersStall() {
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        cluster.isReportingProgress = false;
+        int recordCount = cluster.records.size();
+        while (client.isAcceptingSubmissions()) {
+            client.submit(List.of(entry), 0);
+            cluster.simulation.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(cluster.records.size() - recordCount).isEqualTo(64);
+        assertThat(cluster.waitForFailure(client.submit(List.of(entry), 0))).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(cluster.waitFor(client.compareAndSetCatalog(0, new byte[1], false)))
+                .isPresent();
+
+        client.reportProgress(cluster.records.getLast().timestamp());
+        cluster.waitUntil(client::isAcceptingSubmissions);
+    }
+
+    @Test
+    void ignoresTheLeadersWrongClock() {
+        cluster.getLeaderMachine().jumpClock(Duration.ofDays(1));
+
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        long nowMillis = cluster.simulation.getWallMillis();
+        assertThat(cluster.records.getLast().timestamp()).isBetween(nowMillis - 250, nowMillis);
+    }
+
+    @Test
+    void catchesUpInBoundedStepsAfterADayOfOutage() {
+        cluster.sequencerMachines.forEach(SimulatedNode::losePower);
+        cluster.sequencerMachines.forEach(machine -> machine.jumpClock(Duration.ofDays(1)));
+        long targetMillis =
+                cluster.simulation.getWallMillis() + Duration.ofDays(1).toMillis();
+
+        cluster.sequencerMachines.forEach(SimulatedNode::start);
+        cluster.waitUntil(() -> cluster.records.getLast().timestamp() >= targetMillis);
+
+        assertThat(cluster.records.stream().filter(record -> record.previousTimestamp() > 0))
+                .allMatch(record -> record.timestamp() - record.previousTimestamp() <= 60_000);
+    }
+}
