@@ -160,7 +160,7 @@ public final class ValueChecker {
                 type.precision() == DataType.UNSPECIFIED || type.precision() > FixedPoint.MAX_LONG_DIGITS
                         ? LongMath.pow(10, FixedPoint.MAX_LONG_DIGITS)
                         : LongMath.pow(10, type.precision()) - 1;
-            case DOUBLE -> Words.fromDouble(Double.POSITIVE_INFINITY);
+            case REAL, DOUBLE -> Words.fromDouble(Double.POSITIVE_INFINITY);
             case DATE -> MAX_DAY;
             case TIMESTAMP, TIMESTAMPTZ -> TimeUnit.DAYS.toMicros(TIMESTAMP_DAY_LIMIT) - 1;
             case TEXT, VARCHAR, UNKNOWN, UUID -> -1;
@@ -169,7 +169,7 @@ public final class ValueChecker {
 
     private static long computeMinWord(DataType type, long maxWord) {
         return switch (type.kind()) {
-            case SMALLINT, INTEGER, DOUBLE -> -maxWord - 1;
+            case SMALLINT, INTEGER, REAL, DOUBLE -> -maxWord - 1;
             case BIGINT, INTERVAL -> Words.MIN_INLINE;
             case NUMERIC -> -maxWord;
             case DATE -> MIN_DAY;

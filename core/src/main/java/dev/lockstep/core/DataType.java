@@ -14,6 +14,7 @@ public record DataType(TypeKind kind, int precision, int scale) {
     public static final DataType INTEGER = of(TypeKind.INTEGER);
     public static final DataType BIGINT = of(TypeKind.BIGINT);
     public static final DataType NUMERIC = of(TypeKind.NUMERIC);
+    public static final DataType REAL = of(TypeKind.REAL);
     public static final DataType DOUBLE = of(TypeKind.DOUBLE);
     public static final DataType TEXT = of(TypeKind.TEXT);
     public static final DataType DATE = of(TypeKind.DATE);
@@ -42,6 +43,10 @@ public record DataType(TypeKind kind, int precision, int scale) {
 
     public boolean isInteger() {
         return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
+    }
+
+    public boolean isFloatingPoint() {
+        return kind == TypeKind.REAL || kind == TypeKind.DOUBLE;
     }
 
     public boolean isText() {

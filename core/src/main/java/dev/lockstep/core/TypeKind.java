@@ -16,7 +16,9 @@ public enum TypeKind {
     INTERVAL("interval"),
     UUID("uuid"),
     /** The type of NULL, a string literal or a parameter before its context resolves it. Encoded as text. */
-    UNKNOWN("unknown");
+    UNKNOWN("unknown"),
+    /** A double that is rounded to single precision. It exists in expressions and views, not in tables. */
+    REAL("real");
 
     private final String sqlName;
 

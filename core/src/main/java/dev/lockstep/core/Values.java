@@ -28,7 +28,7 @@ public final class Values {
             case BOOLEAN -> Boolean.valueOf(word == Words.TRUE);
             case SMALLINT, INTEGER, BIGINT -> Long.valueOf(IntegerWords.toLong(word, pool));
             case NUMERIC -> toBigDecimal(word, type, pool);
-            case DOUBLE -> Double.valueOf(Words.toDouble(word));
+            case REAL, DOUBLE -> Double.valueOf(Words.toDouble(word));
             case TEXT, VARCHAR, UNKNOWN -> TextWords.toString(word, pool);
             case DATE -> LocalDate.ofEpochDay(word);
             case TIMESTAMP -> LocalDateTime.ofInstant(toInstant(word), ZoneOffset.UTC);
@@ -50,7 +50,7 @@ public final class Values {
             case BOOLEAN -> Words.fromBoolean((Boolean) value);
             case SMALLINT, INTEGER, BIGINT -> IntegerWords.fromLong(((Number) value).longValue(), pool);
             case NUMERIC -> fromBigDecimal((BigDecimal) value, type, pool);
-            case DOUBLE -> Words.fromDouble((Double) value);
+            case REAL, DOUBLE -> Words.fromDouble((Double) value);
             case TEXT, VARCHAR, UNKNOWN -> TextWords.fromString((String) value, pool);
             case DATE -> ((LocalDate) value).toEpochDay();
             case TIMESTAMP -> fromInstant(((LocalDateTime) value).toInstant(ZoneOffset.UTC));

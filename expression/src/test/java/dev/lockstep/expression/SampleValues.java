@@ -25,6 +25,7 @@ final class SampleValues {
             case INTEGER -> "0|1|-1|2|3|-3|12|31|2024|2147483647|-2147483648";
             case BIGINT -> "0|1|-1|10|-7|4294967296|9223372036854775807|-9223372036854775807|-9223372036854775808";
             case NUMERIC -> getNumericValues(type);
+            case REAL -> "0|-0|1|-3.5|0.1|123456.789|1234567|1e-5|1e38|NaN|-Infinity";
             case DOUBLE -> "0|-0|1|-1|0.5|2.5|-3.5|0.1|123456.789|1e15|1e-5|1e300|-1e-300|NaN|Infinity|-Infinity";
             case TEXT, VARCHAR, UNKNOWN -> "|a|ab|  a b  |Hello, wORLD 1st|abcabcabc|é😀x|,|b";
             case DATE -> "1970-01-01|2024-02-29|2021-01-03|1999-12-31|2000-01-01|0044-03-15 BC|12345-06-07";

@@ -83,6 +83,7 @@ public final class Calls {
                 new Call(function, alignOperands(function, arguments), DataType.BOOLEAN);
             case GREATEST, LEAST -> bindExtremum(function, arguments);
             case CONCATENATE -> bindOverload(function, convertConcatenationOperands(arguments));
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> bindArithmetic(function, arguments);
             default -> bindOverload(function, arguments);
         };
         return ConstantFolder.foldNode(call);
@@ -150,6 +151,26 @@ public final class Calls {
         return new Call(function, converted, type);
     }
 
+    /** Arithmetic on reals runs on doubles. Rounding that result gives the correctly rounded real. */
+    private static Expression bindArithmetic(ScalarFunction function, List<Expression> operands) {
+        if (!areReals(operands)) {
+            return bindOverload(function, operands);
+        }
+        return Coercions.convert(
+                ConstantFolder.foldNode(bindOverload(function, Coercions.unify(operands, function.getDisplayName()))),
+                DataType.REAL);
+    }
+
+    /** Returns whether the operands are reals, apart from those of unknown type. With any other number a real is a double. */
+    private static boolean areReals(List<Expression> operands) {
+        return operands.stream()
+                .map(Expression::type)
+                .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                .distinct()
+                .toList()
+                .equals(List.of(DataType.REAL));
+    }
+
     /** Gives both operands of a comparison one encoding. It adds no cast that would leave the words unchanged. */
     private static List<Expression> alignOperands(ScalarFunction function, List<Expression> operands) {
         List<DataType> types = Coercions.getTypes(operands);
@@ -157,12 +178,17 @@ public final class Calls {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
         }
         List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
-        DataType common = Coercions.findCommonType(Coercions.getTypes(resolved), function.getDisplayName());
+        DataType common = findComparisonType(resolved, function.getDisplayName());
         return resolved.stream()
                 .map(operand -> !(operand instanceof Literal) && hasSameEncoding(operand.type(), common)
                         ? operand
                         : Coercions.convert(operand, common))
                 .toList();
+    }
+
+    private static DataType findComparisonType(List<Expression> operands, String construct) {
+        DataType common = Coercions.findCommonType(Coercions.getTypes(operands), construct);
+        return common.equals(DataType.REAL) && !areReals(operands) ? DataType.DOUBLE : common;
     }
 
     private static boolean hasSameEncoding(DataType type, DataType common) {
@@ -181,9 +207,10 @@ public final class Calls {
     /** The result has the type of the first operand after conversion for {@code =}, which never changes its scale. */
     private static Expression bindNullIf(List<Expression> operands) {
         Expression isEqual = bind(ScalarFunction.EQUAL, operands);
-        DataType common = Coercions.findCommonType(Coercions.getTypes(operands), "NULLIF");
+        DataType common = findComparisonType(operands, "NULLIF");
         Expression first = operands.getFirst();
         boolean hasCrossTypeOperator = (first.type().isInteger() && common.isInteger())
+                || first.type().isFloatingPoint()
                 || TypeCategory.forKind(first.type().kind()) == TypeCategory.DATE_TIME;
         Expression result = hasCrossTypeOperator ? first : Coercions.coerceToKind(first, common.kind());
         return bindCase(List.of(new When(isEqual, new Literal(null, result.type()))), result);

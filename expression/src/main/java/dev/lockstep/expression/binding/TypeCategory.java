@@ -7,7 +7,7 @@ import java.util.List;
 /** PostgreSQL's type categories. Each lists its types so that one converts implicitly to all later ones. */
 enum TypeCategory {
     BOOLEAN(TypeKind.BOOLEAN),
-    NUMBER(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.DOUBLE),
+    NUMBER(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE),
     STRING(TypeKind.UNKNOWN, TypeKind.VARCHAR, TypeKind.TEXT),
     DATE_TIME(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
     INTERVAL(TypeKind.INTERVAL),

@@ -26,7 +26,16 @@ final class CastLowering {
         }
         return switch (target.kind()) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC -> lowerToExactNumber(operand, target);
-            case DOUBLE -> invokeCast("convertDecimalToDouble", operand, target).withFallible(!isBounded(source));
+            case REAL ->
+                invokeCast(
+                                "roundToReal",
+                                source.kind() == TypeKind.DOUBLE ? operand : new Cast(operand, DataType.DOUBLE),
+                                target)
+                        .withFallible(true);
+            case DOUBLE ->
+                source.kind() == TypeKind.REAL
+                        ? invokeCast("keepWord", operand, target)
+                        : invokeCast("convertDecimalToDouble", operand, target).withFallible(!isBounded(source));
             case BOOLEAN -> invokeCast("convertIntegerToBoolean", operand, target);
             case DATE -> invokeCast("convertTimestampToDate", operand, target);
             default ->
@@ -53,6 +62,9 @@ final class CastLowering {
         if (source.kind() == TypeKind.BOOLEAN) {
             return invokeCast("keepWord", operand, target);
         }
+        if (source.kind() == TypeKind.REAL && target.isInteger()) {
+            return lowerToExactNumber(new Cast(operand, DataType.DOUBLE), target);
+        }
         if (isBounded(target) && !isWidening(source, target)) {
             return checkRange(
                     source.kind() == TypeKind.DOUBLE && target.isInteger()
@@ -60,8 +72,12 @@ final class CastLowering {
                             : operand,
                     target);
         }
-        if (source.kind() == TypeKind.DOUBLE) {
-            return invokeCast("convertDoubleToDecimal", operand, target).withFallible(true);
+        if (source.isFloatingPoint()) {
+            return invokeCast(
+                            source.kind() == TypeKind.REAL ? "convertRealToDecimal" : "convertDoubleToDecimal",
+                            operand,
+                            target)
+                    .withFallible(true);
         }
         if (!source.isFixedPoint() || !target.isFixedPoint()) {
             return invokeCast("keepDecimal", operand, target);

@@ -20,6 +20,8 @@ public final class Casts {
     /** PostgreSQL keeps the digits of a double that are always exact. */
     private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
+    private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+
     private Casts() {}
 
     public static long keepWord(long word) {
@@ -58,11 +60,27 @@ public final class Casts {
         return result;
     }
 
+    public static double roundToReal(double value) {
+        float result = (float) value;
+        if ((Float.isInfinite(result) && Double.isFinite(value)) || (result == 0 && value != 0)) {
+            throw DoubleFunctions.createRangeError();
+        }
+        return result;
+    }
+
+    public static BigDecimal convertRealToDecimal(double value) {
+        return convertToDecimal(value, REAL_DIGITS);
+    }
+
     public static BigDecimal convertDoubleToDecimal(double value) {
+        return convertToDecimal(value, DOUBLE_DIGITS);
+    }
+
+    private static BigDecimal convertToDecimal(double value, MathContext digits) {
         if (!Double.isFinite(value)) {
             throw LockstepException.format(ErrorCode.FEATURE_NOT_SUPPORTED, "cannot convert %s to numeric", value);
         }
-        return new BigDecimal(value, DOUBLE_DIGITS).stripTrailingZeros();
+        return new BigDecimal(value, digits).stripTrailingZeros();
     }
 
     public static long convertWholeDoubleToInteger(double value, int bitCount, ValuePool pool) {

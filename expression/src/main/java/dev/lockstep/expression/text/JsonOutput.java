@@ -35,7 +35,7 @@ public final class JsonOutput {
             TextOutput.writeAscii("null", writer);
         } else if (type.kind() == TypeKind.BOOLEAN) {
             TextOutput.writeAscii(Boolean.toString(word == Words.TRUE), writer);
-        } else if (type.isInteger() || (type.kind() == TypeKind.DOUBLE && Double.isFinite(Words.toDouble(word)))) {
+        } else if (type.isInteger() || (type.isFloatingPoint() && Double.isFinite(Words.toDouble(word)))) {
             TextOutput.write(word, type, pool, writer);
         } else {
             int start = writer.writeByte('"').getSize();

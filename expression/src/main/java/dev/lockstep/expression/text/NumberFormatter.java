@@ -8,12 +8,15 @@ import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
 
 /** Prints integers, numerics and doubles. */
 final class NumberFormatter {
     private static final int MIN_PLAIN_EXPONENT = -4;
     private static final int MAX_PLAIN_EXPONENT = 14;
+
+    private static final int MAX_PLAIN_REAL_EXPONENT = 5;
 
     private NumberFormatter() {}
 
@@ -62,9 +65,23 @@ final class NumberFormatter {
         if (!Double.isFinite(value) || value == 0) {
             return Double.toString(value).replace(".0", "");
         }
-        BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+        return formatDigits(BigDecimal.valueOf(value), MAX_PLAIN_EXPONENT);
+    }
+
+    /** Java prints at least two digits, even for a subnormal value that one digit identifies. */
+    static String formatReal(float value) {
+        if (!Float.isFinite(value) || value == 0) {
+            return formatDouble(value);
+        }
+        BigDecimal digits = new BigDecimal(Float.toString(value));
+        BigDecimal leadingDigit = digits.round(new MathContext(1));
+        return formatDigits(leadingDigit.floatValue() == value ? leadingDigit : digits, MAX_PLAIN_REAL_EXPONENT);
+    }
+
+    private static String formatDigits(BigDecimal digits, int maxPlainExponent) {
+        BigDecimal decimal = digits.stripTrailingZeros();
         int exponent = decimal.precision() - decimal.scale() - 1;
-        if (exponent >= MIN_PLAIN_EXPONENT && exponent <= MAX_PLAIN_EXPONENT) {
+        if (exponent >= MIN_PLAIN_EXPONENT && exponent <= maxPlainExponent) {
             return decimal.toPlainString();
         }
         return decimal.scaleByPowerOfTen(-exponent).toPlainString() + String.format(Locale.ROOT, "e%+03d", exponent);

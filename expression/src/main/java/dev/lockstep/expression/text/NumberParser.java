@@ -85,6 +85,18 @@ final class NumberParser {
         return number.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }
 
+    static double parseReal(String text) {
+        double value = parseDouble(text);
+        if (!Double.isFinite(value) || value == 0) {
+            return value;
+        }
+        float rounded = Float.parseFloat(text.strip());
+        if (Float.isInfinite(rounded) || rounded == 0) {
+            throw createRangeError(text, DataType.REAL);
+        }
+        return rounded;
+    }
+
     private static LockstepException createRangeError(String text, DataType type) {
         return LockstepException.format(
                 ErrorCode.NUMERIC_OUT_OF_RANGE,

@@ -76,6 +76,7 @@ public final class TextInput {
     private static long parseGeneral(String text, DataType type, ValuePool pool) {
         return switch (type.kind()) {
             case BOOLEAN -> Words.fromBoolean(parseBoolean(text));
+            case REAL -> Words.fromDouble(NumberParser.parseReal(text));
             case DOUBLE -> Words.fromDouble(NumberParser.parseDouble(text));
             case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, type);
             case INTERVAL -> IntervalParser.parse(text).toWord(pool);

@@ -27,6 +27,7 @@ public final class TextOutput {
         switch (type.kind()) {
             case BOOLEAN -> writer.writeByte(word == Words.TRUE ? 't' : 'f');
             case SMALLINT, INTEGER, BIGINT, NUMERIC -> NumberFormatter.writeExact(word, type, pool, writer);
+            case REAL -> writeAscii(NumberFormatter.formatReal((float) Words.toDouble(word)), writer);
             case DOUBLE -> writeAscii(NumberFormatter.formatDouble(Words.toDouble(word)), writer);
             case TEXT, VARCHAR, UNKNOWN -> TextWords.writeUtf8(word, pool, writer);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> TemporalFormatter.writePostgres(word, type.kind(), writer);

@@ -27,7 +27,7 @@ public enum WordComparator {
         return switch (type.kind()) {
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
             case NUMERIC -> type.isFixedPoint() ? INTEGER : DECIMAL;
-            case DOUBLE -> DOUBLE;
+            case REAL, DOUBLE -> DOUBLE;
             case TEXT, VARCHAR, UNKNOWN -> TEXT;
             case INTERVAL -> INTERVAL;
             case UUID -> UUID;

@@ -86,6 +86,9 @@ final class TableBinder {
     /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */
     private static Column bindColumn(ColumnSyntax syntax, boolean isKey) {
         DataType type = TypeNames.resolve(syntax.type());
+        if (type.equals(DataType.REAL)) {
+            throw SqlErrors.createUnsupported("a table column of type real (use double precision)");
+        }
         if (isKey && !WordComparator.forType(type).isEqualityIdentity()) {
             throw SqlErrors.createUnsupported("a primary key on column \"%s\" of type %s"
                     .formatted(syntax.name(), type.kind() == TypeKind.NUMERIC ? "numeric without a precision" : type));

@@ -4,16 +4,17 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.statement.Statement;
@@ -28,9 +29,9 @@ import dev.lockstep.sql.syntax.StatementSyntax.TruncateSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
@@ -133,41 +134,30 @@ final class WriteBinder {
     /** Returns the key if the predicate consists of one equality with a constant for each key column. */
     private static @Nullable List<Literal> findKey(CatalogTable table, Expression predicate) {
         List<Integer> primaryKey = table.definition().primaryKey();
-        List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
-        if (primaryKey.isEmpty() || conjuncts.size() != primaryKey.size()) {
+        if (primaryKey.isEmpty() || Expressions.splitConjuncts(predicate).size() != primaryKey.size()) {
             return null;
         }
         List<Literal> key = new ArrayList<>();
         for (int index : primaryKey) {
             ColumnReference column =
                     new ColumnReference(index, table.columns().get(index).type());
-            conjuncts.stream()
-                    .flatMap(conjunct -> findEquatedValue(conjunct, column).stream())
+            Plans.findEquatedValues(predicate, column)
+                    .flatMap(value -> convertExactly(value, column.type()))
                     .findFirst()
                     .ifPresent(key::add);
         }
         return key.size() == primaryKey.size() ? key : null;
     }
 
-    private static Optional<Literal> findEquatedValue(Expression conjunct, ColumnReference column) {
-        if (!(conjunct instanceof Call call
-                && call.function() == ScalarFunction.EQUAL
-                && call.arguments().contains(column))) {
-            return Optional.empty();
+    /** Returns a constant as a value of the column's type, unless it is NULL or the type cannot hold it unchanged. */
+    private static Stream<Literal> convertExactly(Expression value, DataType type) {
+        boolean isConstant = value instanceof Literal literal && literal.value() != null;
+        if (isConstant
+                && Coercions.coerce(value, type, CoercionContext.ASSIGNMENT) instanceof Literal converted
+                && Calls.bind(ScalarFunction.EQUAL, converted, value).equals(Expressions.TRUE)) {
+            return Stream.of(converted);
         }
-        return call.arguments().stream()
-                .filter(argument -> argument instanceof Literal literal && literal.value() != null)
-                .map(literal -> Coercions.coerce(literal, column.type(), CoercionContext.ASSIGNMENT))
-                .filter(value -> value instanceof Literal && !isTruncatedText(value, call))
-                .map(Literal.class::cast)
-                .findFirst();
-    }
-
-    /** An assignment to a varchar drops excess trailing spaces, which a comparison does not. */
-    private static boolean isTruncatedText(Expression value, Call comparison) {
-        return value instanceof Literal(String text, DataType _)
-                && comparison.arguments().stream()
-                        .noneMatch(argument -> argument instanceof Literal literal && text.equals(literal.value()));
+        return Stream.empty();
     }
 
     private CatalogTable getWritableTable(String name) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Coalesce;
-import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
@@ -102,7 +101,7 @@ public final class DependentJoin {
     private LogicalPlan joinNode(JoinKind kind, LogicalPlan node) {
         Selection selection = extractSelection(node);
         if (selection == null
-                || (kind == JoinKind.LEFT && !selection.outputs().stream().allMatch(DependentJoin::isInputColumn))) {
+                || (kind == JoinKind.LEFT && !selection.outputs().stream().allMatch(Variables::isInputColumn))) {
             return pushdown.joinOnBindings(kind, outer, bindings, pushdown.rewrite(node));
         }
         LogicalPlan join = new Join(kind, outer, selection.input(), bindToJoin(Expressions.and(selection.conjuncts())));
@@ -142,9 +141,5 @@ public final class DependentJoin {
     private Expression bindToJoin(Expression expression) {
         int outerColumnCount = outer.getColumnCount();
         return correlation.substitute(expression, bindings, index -> index + outerColumnCount);
-    }
-
-    private static boolean isInputColumn(Expression expression) {
-        return expression instanceof ColumnReference reference && !Variables.isVariable(reference);
     }
 }

@@ -4,7 +4,6 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Coalesce;
-import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -150,8 +148,9 @@ final class DomainPushdown {
     private LogicalPlan rewriteFilter(Filter filter) {
         List<Expression> conjuncts = Expressions.splitConjuncts(filter.predicate());
         List<Expression> bindings = correlation.getVariables().stream()
-                .flatMap(variable -> conjuncts.stream()
-                        .flatMap(conjunct -> findEquatedColumn(conjunct, variable).stream())
+                .flatMap(variable -> Plans.findEquatedValues(filter.predicate(), variable)
+                        .filter(value ->
+                                Variables.isInputColumn(value) && value.type().equals(variable.type()))
                         .limit(1))
                 .toList();
         if (correlation.isCorrelated(filter.input()) || bindings.size() < variableCount) {
@@ -162,19 +161,6 @@ final class DomainPushdown {
                         simplifySelfEquality(correlation.substitute(conjunct, bindings, IntUnaryOperator.identity())))
                 .toList();
         return Plans.appendColumns(Plans.filter(filter.input(), boundConjuncts), bindings);
-    }
-
-    private static Optional<Expression> findEquatedColumn(Expression conjunct, ColumnReference variable) {
-        if (conjunct instanceof Call call
-                && call.function() == ScalarFunction.EQUAL
-                && call.arguments().contains(variable)) {
-            return call.arguments().stream()
-                    .filter(argument -> argument instanceof ColumnReference column
-                            && !Variables.isVariable(column)
-                            && column.type().equals(variable.type()))
-                    .findFirst();
-        }
-        return Optional.empty();
     }
 
     private static Expression simplifySelfEquality(Expression conjunct) {

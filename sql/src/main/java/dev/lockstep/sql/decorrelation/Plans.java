@@ -1,11 +1,14 @@
 package dev.lockstep.sql.decorrelation;
 
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
@@ -29,6 +32,11 @@ public final class Plans {
 
     public static Literal createBigint(long value) {
         return new Literal(value, DataType.BIGINT);
+    }
+
+    /** Returns {@code value} where {@code condition} is true, and NULL elsewhere. */
+    public static Expression restrict(Expression condition, Expression value) {
+        return new Case(List.of(new When(condition, value)), new Literal(null, value.type()), value.type());
     }
 
     /** Returns a mutable list of references to all columns of {@code plan}. */
@@ -70,7 +78,7 @@ public final class Plans {
         List<Integer> outputIndexes = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
             Expression key = keys.get(index);
-            if (key.type().kind() == TypeKind.DOUBLE || key.equals(normalizedKeys.get(index))) {
+            if (key.type().isFloatingPoint() || key.equals(normalizedKeys.get(index))) {
                 outputIndexes.add(index);
             } else {
                 outputIndexes.add(keys.size() + allCalls.size());
@@ -89,6 +97,15 @@ public final class Plans {
         return input.getColumnCount() == 0
                 ? new TopK(input, List.of(), List.of(), 0, 1)
                 : group(input, getColumns(input), List.of());
+    }
+
+    /** Returns the other operand of each conjunct of {@code predicate} that has the form {@code operand = value}. */
+    public static Stream<Expression> findEquatedValues(Expression predicate, Expression operand) {
+        return Expressions.splitConjuncts(predicate).stream()
+                .filter(conjunct -> conjunct instanceof Call call
+                        && call.function() == ScalarFunction.EQUAL
+                        && call.arguments().contains(operand))
+                .map(equality -> equality.children().get(1 - equality.children().indexOf(operand)));
     }
 
     public static List<Expression> normalizeKeys(List<Expression> keys) {

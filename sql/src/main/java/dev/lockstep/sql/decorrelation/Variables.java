@@ -29,6 +29,11 @@ public final class Variables {
         return reference.index() >= FIRST_INDEX;
     }
 
+    /** Returns whether {@code expression} is a positional column reference. */
+    public static boolean isInputColumn(Expression expression) {
+        return expression instanceof ColumnReference reference && !isVariable(reference);
+    }
+
     public static int getId(ColumnReference variable) {
         return variable.index() - FIRST_INDEX;
     }

@@ -5,7 +5,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
@@ -15,6 +14,7 @@ import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
 import java.util.List;
@@ -84,7 +84,10 @@ final class Aggregates {
         Expression countedValue = call.distinct() ? Calls.normalizeKey(value) : value;
         return switch (call.name()) {
             case "count" -> count(countedValue);
-            case "sum" -> sum(countedValue);
+            case "sum" ->
+                value.type().equals(DataType.REAL)
+                        ? Coercions.coerce(sum(countedValue), DataType.REAL, CoercionContext.EXPLICIT)
+                        : sum(countedValue);
             case "avg" -> Calls.bindAverage(sum(countedValue), count(countedValue));
             case "min" -> findExtremum(AggregateFunction.MIN, value);
             case "max" -> findExtremum(AggregateFunction.MAX, value);
@@ -107,7 +110,8 @@ final class Aggregates {
         if (!isNumber(value.type()) && value.type().kind() != TypeKind.INTERVAL) {
             throw createUndefinedFunction();
         }
-        return primitives.create(AggregateFunction.SUM, List.of(applyFilter(value)), Calls.getSumType(value.type()));
+        Expression addend = widenReal(value);
+        return primitives.create(AggregateFunction.SUM, List.of(applyFilter(addend)), Calls.getSumType(addend.type()));
     }
 
     private Expression findExtremum(AggregateFunction function, Expression value) {
@@ -118,8 +122,8 @@ final class Aggregates {
     /** Returns whether any value is true, or false if {@code negated}; NULL if all values are NULL. */
     private Expression testAny(boolean negated) {
         Expression value = coerceArgument(0, DataType.BOOLEAN);
-        Expression matchCount = count(restrict(negated ? Expressions.not(value) : value, ONE));
-        return restrict(
+        Expression matchCount = count(Plans.restrict(negated ? Expressions.not(value) : value, ONE));
+        return Plans.restrict(
                 Calls.bind(ScalarFunction.GREATER, count(value), ZERO),
                 Calls.bind(ScalarFunction.GREATER, matchCount, ZERO));
     }
@@ -131,7 +135,7 @@ final class Aggregates {
         } else if (call.distinct()) {
             throw SqlErrors.createUnsupported(call.name() + "(DISTINCT ...)");
         }
-        Expression value = castToNumeric(argument);
+        Expression value = castToNumeric(widenReal(argument));
         Expression count = castToNumeric(count(value));
         Expression sum = sum(value);
         Expression numerator =
@@ -144,14 +148,14 @@ final class Aggregates {
                         new When(Calls.bind(ScalarFunction.LESS, degreesOfFreedom, ONE), Constants.createUntyped(null)),
                         new When(Calls.bind(ScalarFunction.EQUAL, numerator, ZERO), ZERO)),
                 call.name().startsWith("stddev") ? Calls.bind(ScalarFunction.SQRT, variance) : variance);
-        return argument.type().kind() == TypeKind.DOUBLE
+        return argument.type().isFloatingPoint()
                 ? Coercions.coerce(result, DataType.DOUBLE, CoercionContext.EXPLICIT)
                 : result;
     }
 
     /** Every aggregate skips NULL, so FILTER replaces the value of a rejected row by NULL. */
     private Expression applyFilter(Expression value) {
-        return filter == null ? value : restrict(filter, value);
+        return filter == null ? value : Plans.restrict(filter, value);
     }
 
     private Expression coerceArgument(int index, DataType type) {
@@ -170,12 +174,14 @@ final class Aggregates {
                 ErrorCode.UNDEFINED_FUNCTION, "function %s(%s) does not exist", call.name(), types);
     }
 
-    private static Expression restrict(Expression condition, Expression value) {
-        return new Case(List.of(new When(condition, value)), new Literal(null, value.type()), value.type());
-    }
-
     private static Expression multiply(Expression left, Expression right) {
         return Calls.bind(ScalarFunction.MULTIPLY, left, right);
+    }
+
+    private static Expression widenReal(Expression value) {
+        return value.type().isFloatingPoint()
+                ? Coercions.coerce(value, DataType.DOUBLE, CoercionContext.IMPLICIT)
+                : value;
     }
 
     private static Expression castToNumeric(Expression value) {
@@ -183,6 +189,6 @@ final class Aggregates {
     }
 
     private static boolean isNumber(DataType type) {
-        return type.isInteger() || type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DOUBLE;
+        return type.isInteger() || type.kind() == TypeKind.NUMERIC || type.isFloatingPoint();
     }
 }

@@ -159,9 +159,12 @@ final class ExpressionBinder {
             Expression condition = operand == null
                     ? scope.bindCondition(branch.condition())
                     : Calls.bind(ScalarFunction.EQUAL, operand, bind(branch.condition()));
-            branches.add(new When(condition, bind(branch.result())));
+            condition = SubqueryGuard.guardAfter(branches, condition, scope);
+            branches.add(
+                    new When(condition, SubqueryGuard.guardResult(branches, condition, bind(branch.result()), scope)));
         }
-        Expression result = Calls.bindCase(branches, bind(syntax.otherwise()));
+        Expression result =
+                Calls.bindCase(branches, SubqueryGuard.guardAfter(branches, bind(syntax.otherwise()), scope));
         return operand == null ? result : SqlLimits.checkExpressionSize(result);
     }
 

@@ -105,7 +105,8 @@ final class FrameBinder {
     private static DataType getOffsetType(DataType keyType) {
         return switch (keyType.kind()) {
             case SMALLINT, INTEGER, BIGINT -> DataType.BIGINT;
-            case NUMERIC, DOUBLE -> DataType.of(keyType.kind());
+            case NUMERIC -> DataType.NUMERIC;
+            case REAL, DOUBLE -> DataType.DOUBLE;
             case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
             default -> throw SqlErrors.createUnsupported("RANGE with an offset on a sort key of type " + keyType);
         };

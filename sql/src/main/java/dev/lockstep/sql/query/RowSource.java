@@ -174,7 +174,8 @@ final class RowSource {
                 Expression value = lower(alias.value());
                 extend(Plans.appendColumns(plan, List.of(value)), List.of(variable));
             }
-            case SubqueryValue subquery -> extend(prepareJoin(subquery.plan()).join(JoinKind.INNER), List.of(variable));
+            case SubqueryValue subquery ->
+                extend(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
             case Existence existence -> extend(prepareJoin(existence.plan()).markExistence(), List.of(variable));
             case InputColumn column -> {
                 if (isGrouped) {

@@ -17,11 +17,14 @@ import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlan.TableScan;
+import dev.lockstep.plan.logical.LogicalPlan.TopK;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
@@ -48,10 +51,12 @@ final class SubqueryBinder {
             throw LockstepException.format(
                     ErrorCode.SYNTAX_ERROR, "subquery must return one column, not %d", plan.getColumnCount());
         }
-        LogicalPlan singleRow = hasExactlyOneRow(plan) ? plan : reduceToOneRow(plan);
+        boolean hasAtMostOneRow = hasAtMostOneRow(plan);
+        LogicalPlan singleRow = hasAtMostOneRow || hasExactlyOneRow(plan) ? plan : reduceToOneRow(plan);
+        JoinKind joinKind = hasAtMostOneRow ? JoinKind.LEFT : JoinKind.INNER;
         return scope.context()
                 .createVariable(
-                        new VariableDefinition.SubqueryValue(scope.level(), singleRow),
+                        new VariableDefinition.SubqueryValue(scope.level(), joinKind, singleRow),
                         plan.getColumnTypes().getFirst());
     }
 
@@ -100,6 +105,27 @@ final class SubqueryBinder {
             case Project project -> hasExactlyOneRow(project.input());
             case Aggregate aggregate -> aggregate.groupKeys().isEmpty();
             case ConstantRows constant -> constant.rows().size() == 1;
+            default -> false;
+        };
+    }
+
+    /** Recognizes LIMIT 1 and a lookup by primary key, which need no count of their rows. */
+    private boolean hasAtMostOneRow(LogicalPlan plan) {
+        return switch (plan) {
+            case Project project -> hasAtMostOneRow(project.input());
+            case TopK topK -> topK.partitionKeys().isEmpty() && topK.limit() <= 1;
+            case Filter(TableScan scan, Expression predicate) -> {
+                List<Integer> primaryKey = scope.context()
+                        .getCatalog()
+                        .getTable(scan.tableId())
+                        .definition()
+                        .primaryKey();
+                List<Expression> columns = Plans.getColumns(scan);
+                yield !primaryKey.isEmpty()
+                        && primaryKey.stream()
+                                .allMatch(index -> Plans.findEquatedValues(predicate, columns.get(index))
+                                        .anyMatch(value -> !Expressions.containsNode(value, Variables::isInputColumn)));
+            }
             default -> false;
         };
     }

@@ -58,7 +58,7 @@ public final class TypeNames {
             case "timestamptz" -> DataType.TIMESTAMPTZ;
             case "interval" -> DataType.INTERVAL;
             case "uuid" -> DataType.UUID;
-            case "float4" -> throw SqlErrors.createUnsupported("type real (use double precision)");
+            case "float4" -> DataType.REAL;
             case "bpchar" -> throw SqlErrors.createUnsupported("type character (use text or varchar)");
             default -> throw SqlErrors.createUnsupported("type \"" + name + "\"");
         };

@@ -2,6 +2,7 @@ package dev.lockstep.sql.query;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.sql.decorrelation.Variables;
 import java.util.List;
@@ -28,8 +29,8 @@ sealed interface VariableDefinition {
     /** A name for an expression, through which a subquery can refer to it. */
     record Alias(QueryLevel level, Expression value) implements VariableDefinition {}
 
-    /** The only value of {@code plan}, which has exactly one row and one column. */
-    record SubqueryValue(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
+    /** The only column of {@code plan}, which has exactly one row for an INNER join and at most one for a LEFT join. */
+    record SubqueryValue(QueryLevel level, JoinKind joinKind, LogicalPlan plan) implements VariableDefinition {}
 
     /** Whether {@code plan} has a row. */
     record Existence(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
