@@ -36,6 +36,9 @@ public final class Messenger {
     private static final byte FAILURE = 2;
     private static final RecordCodec<Failure> FAILURE_CODEC = RecordCodec.of(Failure.class);
 
+    /** A one-way message in its wire format. */
+    public record EncodedMessage(Lane lane, byte[] bytes) {}
+
     private record Failure(int errorCodeId, String message) {}
 
     private record PendingCall<R>(RecordCodec<R> codec, CompletableFuture<R> result, Cancellable timer) {}
@@ -100,14 +103,23 @@ public final class Messenger {
     }
 
     public <M> void send(Address destination, MessageType<M> type, M message) {
-        transmit(destination, type.lane(), encodeMessage(REQUEST, type.id(), 0, type.codec(), message));
+        send(destination, encode(type, message));
+    }
+
+    public void send(Address destination, EncodedMessage message) {
+        transmit(destination, message.lane(), message.bytes());
+    }
+
+    /** Encodes {@code message} for a sender that retains it or sends it several times. */
+    public static <M> EncodedMessage encode(MessageType<M> type, M message) {
+        return new EncodedMessage(type.lane(), encodeMessage(REQUEST, type.id(), 0, type.codec(), message));
     }
 
     /** Encodes {@code message} once and sends it to each destination. */
     public <M> void multicast(Collection<Address> destinations, MessageType<M> type, M message) {
-        byte[] encoded = encodeMessage(REQUEST, type.id(), 0, type.codec(), message);
+        EncodedMessage encoded = encode(type, message);
         for (Address destination : destinations) {
-            transmit(destination, type.lane(), encoded);
+            send(destination, encoded);
         }
     }
 

@@ -1,0 +1,258 @@
+package dev.lockstep.worker;
+
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.CheckpointLoader;
+import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
+import dev.lockstep.worker.checkpoint.Checkpointer;
+import dev.lockstep.worker.exchange.Exchange;
+import dev.lockstep.worker.history.FeedHistory;
+import dev.lockstep.worker.history.RetentionPolicy;
+import dev.lockstep.worker.input.InputPrefetcher;
+import dev.lockstep.worker.input.InputPrefetcher.Input;
+import dev.lockstep.worker.input.RecordStream;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.OutputPublisher;
+import dev.lockstep.worker.read.ReadService;
+import dev.lockstep.worker.shard.ShardThread;
+import dev.lockstep.worker.shard.ShardThread.FinishedStep;
+import dev.lockstep.worker.shard.StepDriver;
+import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's copy of one group's shards in one generation: it restores a checkpoint, and then computes every later
+ * timestamp. Catching up and running live are the same loop. See {@link Phase} for the transitions.
+ */
+final class Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+    private final WorkerContext context;
+    private final int groupIndex;
+    private final BlobAccess blobs;
+    private final List<ShardThread> threads;
+    private final Exchange exchange;
+    private final RecordStream records;
+    private final InputPrefetcher inputs;
+    private final StepDriver driver;
+    private final FeedHistory history;
+    private final OutputPublisher publisher;
+    private final ReadService reads;
+    private final Checkpointer checkpointer;
+    private Topology topology;
+    private Layout layout;
+    private Phase phase = Phase.RESTORING;
+    private Catalog catalog = Catalog.EMPTY;
+    private long completedTimestamp;
+    private long catalogChangeTimestamp;
+    private boolean isBackfilling;
+
+    /** Starts restoring the checkpoint of {@code topology}. */
+    Replica(WorkerContext context, Topology topology, Layout layout) {
+        Messenger messenger = context.messenger();
+        Environment environment = context.getEnvironment();
+        WorkerConfiguration configuration = context.configuration();
+        long start = topology.checkpoint().timestamp();
+        this.context = context;
+        this.topology = topology;
+        this.layout = layout;
+        this.completedTimestamp = start;
+        groupIndex = layout.findGroup(messenger.getLocalAddress());
+        blobs = new BlobAccess(environment, context.sequencers().getLogClient());
+        threads = context.createThreads(layout, groupIndex);
+        exchange = new Exchange(messenger, layout, groupIndex, start, configuration.exchangeRetentionBytes());
+        records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
+        inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
+        driver = new StepDriver(environment, threads, groupIndex * threads.size(), exchange, this::completeStep);
+        history =
+                new FeedHistory(environment.getClock(), blobs, configuration.historyBufferBytes(), this::startNextStep);
+        publisher = new OutputPublisher(
+                messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
+        reads = new ReadService(threads, start);
+        checkpointer = new Checkpointer(
+                environment,
+                blobs,
+                context.coordinator(),
+                new Checkpointer.Source(layout.generation(), groupIndex, threads, history),
+                configuration.checkpointBytesPerSecond());
+        LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
+        ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
+        new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore).start();
+    }
+
+    int getGroupIndex() {
+        return groupIndex;
+    }
+
+    Layout getLayout() {
+        return layout;
+    }
+
+    Phase getPhase() {
+        return phase;
+    }
+
+    Exchange getExchange() {
+        return exchange;
+    }
+
+    RecordStream getRecords() {
+        return records;
+    }
+
+    OutputPublisher getPublisher() {
+        return publisher;
+    }
+
+    ReadService getReads() {
+        return reads;
+    }
+
+    FeedHistory getHistory() {
+        return history;
+    }
+
+    ReplicaStatus getStatus() {
+        return new ReplicaStatus(
+                layout.generation(),
+                phase,
+                completedTimestamp,
+                records.getLagMillis(completedTimestamp),
+                driver.getActiveMicros(),
+                checkpointer.getBaseTimestamp(),
+                checkpointer.isWriting(),
+                catalogChangeTimestamp);
+    }
+
+    /** Returns whether this replica is stale and a new one could start from a later timestamp. */
+    boolean isReplaceable(Checkpoint checkpoint) {
+        return phase == Phase.STALE && checkpoint.timestamp() > completedTimestamp;
+    }
+
+    void updateTopology(Topology newTopology, Layout newLayout) {
+        topology = newTopology;
+        layout = newLayout;
+        exchange.updateLayout(newLayout);
+        records.updateLayout(newLayout);
+        if (phase == Phase.RUNNING) {
+            configureHistory();
+            startNextStep();
+        }
+    }
+
+    /** Does the periodic work: repairs lost messages, and stops if what is missing can no longer be had. */
+    void repair() {
+        if (phase == Phase.STALE) {
+            return;
+        }
+        publisher.expireLeases();
+        boolean hasLostBlob = blobs.hasFailingRead() && topology.checkpoint().timestamp() > completedTimestamp;
+        if (!exchange.repair() || !records.repair() || hasLostBlob) {
+            LOGGER.warn(
+                    "The input or exchange messages of group={} after timestamp={} are gone; waiting for a newer checkpoint",
+                    groupIndex,
+                    completedTimestamp);
+            close();
+        } else if (phase == Phase.RUNNING) {
+            checkpointer.adoptCheckpoint(topology.checkpoint(), completedTimestamp);
+        }
+    }
+
+    /** Stops the replica and frees its state. Idempotent. */
+    void close() {
+        if (phase != Phase.STALE) {
+            phase = Phase.STALE;
+            blobs.close();
+            records.close();
+            checkpointer.close();
+            threads.forEach(thread -> thread.close(context.idleExecutors()::add));
+        }
+    }
+
+    /** See {@link ShardThread#freeState}. */
+    void freeState() {
+        threads.forEach(ShardThread::freeState);
+    }
+
+    private void finishRestore(RestoredState state) {
+        LOGGER.info("Restored group={} of generation={}", groupIndex, layout.generation());
+        phase = Phase.RUNNING;
+        catalog = state.catalog();
+        catalogChangeTimestamp = state.catalogChangeTimestamp();
+        isBackfilling = catalogChangeTimestamp == completedTimestamp && completedTimestamp > 0;
+        checkpointer.setBase(completedTimestamp, state.shardManifests(), state.histories());
+        configureHistory();
+        startNextStep();
+    }
+
+    private void configureHistory() {
+        history.setPolicy(RetentionPolicy.of(catalog, topology.holds().values()));
+        history.setWriter(isWriter());
+    }
+
+    private boolean isWriter() {
+        return topology.isServing(layout.generation())
+                && layout.getReplicas(groupIndex)
+                        .getFirst()
+                        .equals(context.messenger().getLocalAddress());
+    }
+
+    private void startNextStep() {
+        if (phase == Phase.STALE) {
+            return;
+        }
+        inputs.prefetchInput();
+        TimestampRecord next = inputs.peekRecord();
+        if (phase != Phase.RUNNING || next == null || !driver.isIdle() || history.isFull()) {
+            return;
+        }
+        if (next.catalog() != null || isBackfilling) {
+            catalogChangeTimestamp = next.timestamp();
+        }
+        Input input = next.catalog() != null && isBeingReplaced() ? null : inputs.pollInput();
+        if (input != null) {
+            driver.startStep(input);
+        }
+    }
+
+    /** Only one layout may apply a catalog change; the coordinator sees it in the status, and abandons the other. */
+    private boolean isBeingReplaced() {
+        Layout retiring = topology.retiring();
+        return topology.isServing(layout.generation())
+                ? topology.pending() != null
+                : retiring != null && retiring.generation() == layout.generation();
+    }
+
+    private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
+        completedTimestamp = record.timestamp();
+        isBackfilling = steps.getFirst().isBackfilling();
+        CompletedTimestamp output = CompletedTimestamp.fromShards(
+                record.previousTimestamp(),
+                steps.stream().map(FinishedStep::output).toList());
+        publisher.publishOutput(output);
+        if (topology.isServing(layout.generation())) {
+            context.sequencers().reportProgress(completedTimestamp);
+        }
+        if (steps.getFirst().catalog().getVersion() != catalog.getVersion()) {
+            catalog = steps.getFirst().catalog();
+            configureHistory();
+        }
+        history.append(output);
+        reads.completeTimestamp(completedTimestamp);
+        if (record.checkpoint()) {
+            boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
+            checkpointer.handleCheckpoint(completedTimestamp, isNeeded && isWriter(), catalogChangeTimestamp);
+        }
+        startNextStep();
+    }
+}

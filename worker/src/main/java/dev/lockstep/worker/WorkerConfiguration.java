@@ -1,0 +1,45 @@
+package dev.lockstep.worker;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.state.memory.MemoryBudget;
+
+/**
+ * The settings of one worker.
+ *
+ * @param threadCount the shards that the worker can run at once; a layout uses the smallest count among its workers
+ * @param isSpare whether the worker only replaces others, and never makes the cluster grow
+ * @param memoryBudget limits the native memory of the state, for all shards together
+ * @param exchangeRetentionBytes heap for the messages that a lagging or restarting replica of another group needs
+ * @param historyBufferBytes heap for feed history that is not in the blob store yet
+ * @param checkpointBytesPerSecond the rate at which checkpoints are uploaded
+ */
+public record WorkerConfiguration(
+        int threadCount,
+        boolean isSpare,
+        MemoryBudget memoryBudget,
+        long exchangeRetentionBytes,
+        long historyBufferBytes,
+        long checkpointBytesPerSecond) {
+    public WorkerConfiguration {
+        checkArgument(threadCount >= 1, "threadCount=%s must be positive", threadCount);
+        checkArgument(
+                checkpointBytesPerSecond > 0, "checkpointBytesPerSecond=%s must be positive", checkpointBytesPerSecond);
+    }
+
+    /** Sizes the buffers from the JVM's maximum heap. */
+    public static WorkerConfiguration createDefault(int threadCount, MemoryBudget memoryBudget) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new WorkerConfiguration(threadCount, false, memoryBudget, heapBytes / 4, heapBytes / 6, 64 << 20);
+    }
+
+    public WorkerConfiguration withSpare(boolean spare) {
+        return new WorkerConfiguration(
+                threadCount, spare, memoryBudget, exchangeRetentionBytes, historyBufferBytes, checkpointBytesPerSecond);
+    }
+
+    public WorkerConfiguration withBufferBytes(long exchangeBytes, long historyBytes) {
+        return new WorkerConfiguration(
+                threadCount, isSpare, memoryBudget, exchangeBytes, historyBytes, checkpointBytesPerSecond);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.lockstep.worker;
+
+import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.rpc.ReplicaCaller;
+import dev.lockstep.worker.shard.ShardThread;
+import dev.lockstep.worker.topology.Layout;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * What the replicas of one worker share.
+ *
+ * @param idleExecutors threads of closed replicas, which new ones reuse
+ */
+record WorkerContext(
+        Messenger messenger,
+        SequencerClient sequencers,
+        CoordinatorClient coordinator,
+        ReplicaCaller caller,
+        WorkerConfiguration configuration,
+        Deque<Executor> idleExecutors) {
+    Environment getEnvironment() {
+        return messenger.getEnvironment();
+    }
+
+    /** Creates the threads of one group's shards. */
+    List<ShardThread> createThreads(Layout layout, int groupIndex) {
+        List<ShardThread> threads = new ArrayList<>();
+        for (int index = 0; index < layout.shardsPerGroup(); index++) {
+            Executor executor = idleExecutors.isEmpty()
+                    ? getEnvironment().createComputeExecutor("shard-" + index)
+                    : idleExecutors.remove();
+            int shardIndex = groupIndex * layout.shardsPerGroup() + index;
+            threads.add(new ShardThread(
+                    getEnvironment(),
+                    executor,
+                    ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())));
+        }
+        return threads;
+    }
+}

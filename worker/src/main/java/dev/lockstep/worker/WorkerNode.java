@@ -1,0 +1,209 @@
+package dev.lockstep.worker;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.MessageType;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.exchange.Exchange;
+import dev.lockstep.worker.exchange.ExchangeMessage;
+import dev.lockstep.worker.exchange.ExchangeStatus;
+import dev.lockstep.worker.history.HistoryPage;
+import dev.lockstep.worker.history.HistoryRequest;
+import dev.lockstep.worker.input.RecordMessage;
+import dev.lockstep.worker.output.OutputMessage;
+import dev.lockstep.worker.output.Subscription;
+import dev.lockstep.worker.read.GroupStatistics;
+import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.rpc.ReplicaCaller;
+import dev.lockstep.worker.status.HeartbeatRelay;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+
+/**
+ * The entry point of a worker process. It runs a {@link Replica} for each layout that lists it, usually one, and routes
+ * messages to them by generation. A worker keeps nothing on its own disk that it would need after a restart.
+ */
+public final class WorkerNode {
+    private final WorkerContext context;
+    private final Messenger messenger;
+    private final NodeDescriptor descriptor;
+    private final Map<Long, Replica> replicas = new TreeMap<>();
+    private Topology topology = Topology.INITIAL;
+
+    /** Joins the cluster through {@code seeds}, the address of at least one sequencer. Call it on the event loop. */
+    public WorkerNode(
+            Messenger messenger, List<Address> seeds, NodeDescriptor descriptor, WorkerConfiguration configuration) {
+        SequencerClient sequencers = new SequencerClient(messenger, seeds, descriptor);
+        this.messenger = messenger;
+        this.descriptor = descriptor;
+        this.context = new WorkerContext(
+                messenger,
+                sequencers,
+                new CoordinatorClient(messenger, sequencers),
+                new ReplicaCaller(messenger),
+                configuration,
+                new ArrayDeque<>());
+        new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
+        registerMessageHandlers();
+        registerRequestHandlers();
+        registerMetrics(context.getEnvironment().getMetrics());
+        context.getEnvironment().getScheduler().scheduleRepeating(Exchange.REPAIR_INTERVAL, this::repairReplicas);
+    }
+
+    /** Returns this process's own client. */
+    public SequencerClient getSequencerClient() {
+        return context.sequencers();
+    }
+
+    public WorkerStatus getStatus() {
+        WorkerConfiguration configuration = context.configuration();
+        MemoryBudget budget = configuration.memoryBudget();
+        return new WorkerStatus(
+                messenger.getLocalAddress(),
+                descriptor.zone(),
+                descriptor.machine(),
+                configuration.threadCount(),
+                configuration.isSpare(),
+                topology.version(),
+                budget.getResidentBytes() + budget.getSpilledBytes(),
+                replicas.values().stream().map(Replica::getStatus).toList());
+    }
+
+    /** Frees the native memory of a simulated worker that has been killed. No thread of the worker may still run. */
+    public void freeState() {
+        replicas.values().forEach(Replica::freeState);
+    }
+
+    private void registerMessageHandlers() {
+        registerMessage(
+                ExchangeMessage.TYPE,
+                ExchangeMessage::generation,
+                (replica, source, message) -> replica.getExchange().handleMessage(source, message));
+        registerMessage(
+                ExchangeStatus.TYPE,
+                ExchangeStatus::generation,
+                (replica, source, status) -> replica.getExchange().handleStatus(source, status));
+        registerMessage(
+                RecordMessage.TYPE,
+                RecordMessage::generation,
+                (replica, _, message) -> replica.getRecords().handleRecord(message.record()));
+        registerMessage(
+                Subscription.TYPE,
+                Subscription::generation,
+                (replica, source, subscription) ->
+                        replica.getPublisher().handleSubscription(replica.getLayout(), source, subscription));
+        registerMessage(
+                OutputMessage.TYPE,
+                OutputMessage::generation,
+                (replica, _, message) -> replica.getPublisher().handleChildOutput(message));
+    }
+
+    private void registerRequestHandlers() {
+        messenger.register(ShardRead.LOOKUP, this::readShard);
+        messenger.register(ShardRead.SCAN, this::readShard);
+        messenger.register(HistoryRequest.TYPE, this::readHistory);
+        messenger.register(
+                GroupStatistics.TYPE,
+                (_, request) -> getRunningReplica(request.generation(), _ -> request.groupIndex())
+                        .getReads()
+                        .getStatistics());
+    }
+
+    private interface MessageHandler<M> {
+        void handleMessage(Replica replica, Address source, M message);
+    }
+
+    private <M> void registerMessage(MessageType<M> type, ToLongFunction<M> generation, MessageHandler<M> handler) {
+        messenger.register(type, (source, message) -> {
+            Replica replica = replicas.get(generation.applyAsLong(message));
+            if (replica != null && replica.getPhase() != Phase.STALE) {
+                handler.handleMessage(replica, source, message);
+            }
+        });
+    }
+
+    private CompletableFuture<ReadPage> readShard(Address source, ShardRead read) {
+        return getRunningReplica(read.generation(), layout -> layout.getGroupOfShard(read.shardIndex()))
+                .getReads()
+                .read(read);
+    }
+
+    private CompletableFuture<HistoryPage> readHistory(Address source, HistoryRequest request) {
+        Replica replica =
+                getRunningReplica(request.generation(), _ -> request.range().head());
+        Layout layout = replica.getLayout();
+        CompletableFuture<HistoryPage> localPage =
+                replica.getHistory().read(request.views(), request.afterTimestamp(), request.getShareBytes(1));
+        return request.gatherPages(
+                context.caller(), layout, request.range().splitTail(layout.getGroupCount()), List.of(localPage));
+    }
+
+    /** A worker can move to another group within a generation, so a request must also name the group that it means. */
+    private Replica getRunningReplica(long generation, ToIntFunction<Layout> groupIndex) {
+        Replica replica = replicas.get(generation);
+        if (replica == null
+                || replica.getPhase() != Phase.RUNNING
+                || replica.getGroupIndex() != groupIndex.applyAsInt(replica.getLayout())) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "worker=%s is not running the requested group of generation=%d",
+                    messenger.getLocalAddress(),
+                    generation);
+        }
+        return replica;
+    }
+
+    /** Replicas are closed first, so that their threads free the old state before they restore the new. */
+    private void updateTopology(Topology newTopology) {
+        topology = newTopology;
+        Address address = messenger.getLocalAddress();
+        for (Replica replica : List.copyOf(replicas.values())) {
+            long generation = replica.getLayout().generation();
+            Optional<Layout> layout = topology.getLayouts().stream()
+                    .filter(candidate -> candidate.generation() == generation)
+                    .filter(candidate -> candidate.findGroup(address) == replica.getGroupIndex())
+                    .findFirst();
+            if (layout.isPresent() && !replica.isReplaceable(topology.checkpoint())) {
+                replica.updateTopology(topology, layout.get());
+            } else {
+                replica.close();
+                replicas.remove(generation);
+            }
+        }
+        for (Layout layout : topology.getLayouts()) {
+            if (layout.findGroup(address) >= 0 && !layout.equals(topology.retiring())) {
+                replicas.computeIfAbsent(layout.generation(), _ -> new Replica(context, topology, layout));
+            }
+        }
+    }
+
+    private void repairReplicas() {
+        replicas.values().forEach(Replica::repair);
+        if (replicas.values().stream().anyMatch(replica -> replica.isReplaceable(topology.checkpoint()))) {
+            updateTopology(topology);
+        }
+    }
+
+    private void registerMetrics(MeterRegistry metrics) {
+        MemoryBudget budget = context.configuration().memoryBudget();
+        metrics.gauge("lockstep.worker.state.resident.bytes", budget, MemoryBudget::getResidentBytes);
+        metrics.gauge("lockstep.worker.state.spilled.bytes", budget, MemoryBudget::getSpilledBytes);
+    }
+}

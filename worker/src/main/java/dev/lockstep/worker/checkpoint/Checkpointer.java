@@ -1,0 +1,193 @@
+package dev.lockstep.worker.checkpoint;
+
+import dev.lockstep.dataflow.Shard;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.coordinator.CheckpointReport;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.history.FeedHistory;
+import dev.lockstep.worker.history.HistoryManifest;
+import dev.lockstep.worker.shard.ShardThread;
+import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.worker.topology.Checkpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves one replica's checkpoints, and follows the complete ones.
+ *
+ * <p>At a checkpoint timestamp the group's writer saves its shards and its feed history, and the other replicas only
+ * mark the timestamp. Every replica then adopts the manifest that was committed, whoever wrote it, so any of them can
+ * write the next checkpoint as an increment.
+ */
+public final class Checkpointer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+
+    /** What a checkpointer works with: the replica's generation and group, its shards and its history. */
+    public record Source(long generation, int groupIndex, List<ShardThread> threads, FeedHistory history) {}
+
+    private final Environment environment;
+    private final BlobAccess blobs;
+    private final CoordinatorClient coordinator;
+    private final Source source;
+    private final long bytesPerSecond;
+    private long baseTimestamp;
+    private List<CheckpointManifest> baseManifests = List.of();
+    private long requestedBaseTimestamp;
+    private @Nullable Attempt attempt;
+
+    private final class Attempt {
+        final BlobAccess access = blobs.createSibling();
+        final long timestamp;
+        final long attemptBaseTimestamp = baseTimestamp;
+        final long catalogChangeTimestamp;
+        final long startMillis = environment.getClock().getMonotonicMillis();
+        final List<ShardUpload> uploads = new ArrayList<>();
+        final Map<Integer, CheckpointManifest> shardManifests = new TreeMap<>();
+
+        @Nullable
+        HistoryManifest history;
+
+        Attempt(long timestamp, long catalogChangeTimestamp) {
+            this.timestamp = timestamp;
+            this.catalogChangeTimestamp = catalogChangeTimestamp;
+        }
+
+        void start() {
+            int threadCount = source.threads.size();
+            for (int index = 0; index < threadCount; index++) {
+                int shardIndex = source.groupIndex * threadCount + index;
+                uploads.add(new ShardUpload(
+                        environment, access, source.threads.get(index), bytesPerSecond / threadCount, manifest -> {
+                            shardManifests.put(shardIndex, manifest);
+                            saveManifestIfComplete();
+                        }));
+                uploads.getLast().start(findBaseManifest(shardIndex));
+            }
+            source.history.saveManifest(manifest -> {
+                history = manifest;
+                saveManifestIfComplete();
+            });
+        }
+
+        private void saveManifestIfComplete() {
+            if (history == null || shardManifests.size() < source.threads.size()) {
+                return;
+            }
+            List<BlobId> referenced = new ArrayList<>(history.getBlobs());
+            shardManifests.values().stream()
+                    .flatMap(manifest -> manifest.getParts().stream())
+                    .forEach(part -> referenced.add(GroupManifest.LOCATOR_CODEC.decode(part.locator())));
+            List<byte[]> encoded = shardManifests.values().stream()
+                    .map(CheckpointManifest::encode)
+                    .toList();
+            GroupManifest manifest =
+                    new GroupManifest(GroupManifest.FORMAT_VERSION, encoded, history, catalogChangeTimestamp);
+            access.writeUntilDone(GroupManifest.CODEC.encode(manifest), blob -> {
+                referenced.add(blob);
+                reportCheckpoint(new CheckpointReport(
+                        source.generation, source.groupIndex, timestamp, attemptBaseTimestamp, blob, referenced));
+            });
+        }
+
+        private void reportCheckpoint(CheckpointReport report) {
+            Duration duration = Duration.ofMillis(environment.getClock().getMonotonicMillis() - startMillis);
+            environment.getMetrics().timer("lockstep.worker.checkpoint").record(duration);
+            LOGGER.debug("Saved checkpoint timestamp={} in durationMillis={}", timestamp, duration.toMillis());
+            environment.whenComplete(coordinator.reportCheckpoint(report), _ -> finishAttempt(), _ -> finishAttempt());
+        }
+
+        private void finishAttempt() {
+            if (equals(attempt)) {
+                attempt = null;
+            }
+        }
+    }
+
+    public Checkpointer(
+            Environment environment,
+            BlobAccess blobs,
+            CoordinatorClient coordinator,
+            Source source,
+            long bytesPerSecond) {
+        this.environment = environment;
+        this.blobs = blobs;
+        this.coordinator = coordinator;
+        this.source = source;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the timestamp of the newest complete checkpoint that this replica has restored or adopted. */
+    public long getBaseTimestamp() {
+        return baseTimestamp;
+    }
+
+    public boolean isWriting() {
+        return attempt != null;
+    }
+
+    /** Bases the next checkpoint, and the history, on the complete checkpoint at {@code timestamp}. */
+    public void setBase(long timestamp, List<CheckpointManifest> shardManifests, List<HistoryManifest> histories) {
+        baseTimestamp = timestamp;
+        requestedBaseTimestamp = Math.max(requestedBaseTimestamp, timestamp);
+        baseManifests = shardManifests;
+        source.history.adoptCheckpoint(timestamp, histories);
+    }
+
+    /** Adopts {@code checkpoint} if it is new, of this generation, and not ahead of {@code completedTimestamp}. */
+    public void adoptCheckpoint(Checkpoint checkpoint, long completedTimestamp) {
+        long timestamp = checkpoint.timestamp();
+        if (checkpoint.generation() != source.generation
+                || timestamp <= requestedBaseTimestamp
+                || timestamp > completedTimestamp) {
+            return;
+        }
+        requestedBaseTimestamp = timestamp;
+        environment.whenComplete(
+                blobs.read(checkpoint.manifests().get(source.groupIndex)),
+                bytes -> {
+                    if (timestamp > baseTimestamp) {
+                        GroupManifest manifest = GroupManifest.CODEC.decode(bytes);
+                        setBase(timestamp, manifest.decodeShardManifests(), List.of(manifest.history()));
+                    }
+                },
+                _ -> requestedBaseTimestamp = baseTimestamp);
+    }
+
+    /** Handles a checkpoint timestamp, directly after its step. Any unfinished attempt is abandoned. */
+    public void handleCheckpoint(long timestamp, boolean isWriter, long catalogChangeTimestamp) {
+        if (attempt != null) {
+            attempt.uploads.forEach(ShardUpload::cancel);
+            close();
+        }
+        source.history.sealChunk();
+        if (isWriter) {
+            attempt = new Attempt(timestamp, catalogChangeTimestamp);
+            attempt.start();
+        } else {
+            source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
+        }
+    }
+
+    @Override
+    public void close() {
+        if (attempt != null) {
+            attempt.access.close();
+            attempt = null;
+        }
+    }
+
+    private @Nullable CheckpointManifest findBaseManifest(int shardIndex) {
+        return baseManifests.stream()
+                .filter(manifest -> manifest.range().index() == shardIndex)
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.lockstep.worker.checkpoint;
+
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.shard.ShardThread;
+import dev.lockstep.worker.storage.BlobAccess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one shard's checkpoint in slices between steps, and uploads the parts at a limited rate. */
+final class ShardUpload {
+    private static final int MAX_UPLOADS_IN_FLIGHT = 4;
+    private static final int MIN_SLICES_PER_TASK = 2;
+    private static final int MAX_SLICES_PER_TASK = 64;
+
+    /** A task that had to wait for steps does one more slice for each such interval, to progress under overload. */
+    private static final long WAIT_NANOS_PER_SLICE = 4_000_000;
+
+    private record Slices(List<byte[]> parts, @Nullable CheckpointWriter completeWriter) {}
+
+    private final Environment environment;
+    private final BlobAccess blobs;
+    private final ShardThread thread;
+    private final long bytesPerSecond;
+    private final Consumer<CheckpointManifest> receiver;
+    private final Map<Integer, byte[]> locators = new TreeMap<>();
+    private @Nullable CheckpointWriter completeWriter;
+    private int partCount;
+    private long nextTaskNanos;
+    private boolean isTaskPending;
+    private boolean isCancelled;
+
+    /** Confined to the shard's thread; null once the upload is cancelled. */
+    private @Nullable CheckpointWriter writer;
+
+    ShardUpload(
+            Environment environment,
+            BlobAccess blobs,
+            ShardThread thread,
+            long bytesPerSecond,
+            Consumer<CheckpointManifest> receiver) {
+        this.environment = environment;
+        this.blobs = blobs;
+        this.thread = thread;
+        this.bytesPerSecond = bytesPerSecond;
+        this.receiver = receiver;
+    }
+
+    /** Captures the state as it is before the next step. */
+    void start(@Nullable CheckpointManifest base) {
+        thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
+        nextTaskNanos = environment.getClock().getNanos();
+        scheduleTask();
+    }
+
+    /** Call it between steps. */
+    void cancel() {
+        isCancelled = true;
+        thread.runBeforeNextStep(_ -> {
+            if (writer != null && !writer.isComplete()) {
+                writer.close();
+            }
+            writer = null;
+        });
+    }
+
+    private void scheduleTask() {
+        if (isCancelled || isTaskPending) {
+            return;
+        }
+        if (completeWriter != null) {
+            if (locators.size() == partCount) {
+                receiver.accept(completeWriter.finish(List.copyOf(locators.values())));
+            }
+        } else if (partCount - locators.size() < MAX_UPLOADS_IN_FLIGHT) {
+            isTaskPending = true;
+            long delayNanos = nextTaskNanos - environment.getClock().getNanos();
+            if (delayNanos > 0) {
+                environment.getScheduler().schedule(Duration.ofNanos(delayNanos), this::submitTask);
+            } else {
+                submitTask();
+            }
+        }
+    }
+
+    private void submitTask() {
+        long submitNanos = environment.getClock().getNanos();
+        environment.whenComplete(
+                thread.runInBackground(_ -> writeSlices(submitNanos)), this::uploadParts, environment::halt);
+    }
+
+    private Slices writeSlices(long submitNanos) {
+        List<byte[]> parts = new ArrayList<>();
+        if (writer == null) {
+            return new Slices(parts, null);
+        }
+        long waitNanos = environment.getClock().getNanos() - submitNanos;
+        int sliceCount = Math.clamp(waitNanos / WAIT_NANOS_PER_SLICE, MIN_SLICES_PER_TASK, MAX_SLICES_PER_TASK);
+        for (int slice = 0; slice < sliceCount && !writer.isComplete(); slice++) {
+            parts.addAll(writer.writeSlice());
+        }
+        return new Slices(parts, writer.isComplete() ? writer : null);
+    }
+
+    private void uploadParts(Slices slices) {
+        isTaskPending = false;
+        completeWriter = slices.completeWriter;
+        for (byte[] part : slices.parts) {
+            int index = partCount++;
+            long durationNanos = part.length * 1_000_000_000L / bytesPerSecond;
+            nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
+            blobs.writeUntilDone(part, blob -> {
+                locators.put(index, GroupManifest.LOCATOR_CODEC.encode(blob));
+                scheduleTask();
+            });
+        }
+        scheduleTask();
+    }
+}

@@ -1,0 +1,230 @@
+package dev.lockstep.worker.client;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.client.ScanPosition.ShardPosition;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.history.HistoryPage;
+import dev.lockstep.worker.history.HistoryRequest;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.read.GroupStatistics;
+import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.worker.rpc.ReplicaCaller;
+import dev.lockstep.worker.topology.GroupRange;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's view of the workers as one engine: complete timestamps, their history, and reads at a timestamp.
+ *
+ * <p>Create one for each node and call it on the event loop, where its callbacks and futures also run. Requests are
+ * hedged between replicas and retried for up to 10 s, after which they fail with a retryable {@link LockstepException}.
+ */
+public final class WorkerClient {
+    private static final Duration TOPOLOGY_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration LOOKUP_HEDGE_DELAY = Duration.ofMillis(30);
+    private static final Duration SCAN_HEDGE_DELAY = Duration.ofMillis(150);
+    private static final long RETRY_TIMEOUT_MILLIS = 10_000;
+    private static final int MAX_PARALLEL_SHARD_COUNT = 32;
+
+    private final Environment environment;
+    private final CoordinatorClient coordinator;
+    private final ReplicaCaller caller;
+    private final LiveOutput liveOutput;
+    private final int treeRotation;
+    private Topology topology = Topology.INITIAL;
+
+    public WorkerClient(Messenger messenger, SequencerClient sequencers) {
+        this.environment = messenger.getEnvironment();
+        this.coordinator = new CoordinatorClient(messenger, sequencers);
+        this.caller = new ReplicaCaller(messenger);
+        this.liveOutput = new LiveOutput(messenger, coordinator);
+        this.treeRotation = environment.getRandom().nextInt(Integer.MAX_VALUE);
+        environment.getScheduler().execute(this::pollTopology);
+    }
+
+    /** Returns the client for the workers' status, history holds and draining. */
+    public CoordinatorClient getCoordinator() {
+        return coordinator;
+    }
+
+    /**
+     * Sets the only listener for timestamps that are complete on all shards. They arrive in increasing order. One may
+     * be skipped, which the next shows by its previous timestamp; {@link #readHistory} then supplies it.
+     */
+    public void subscribe(Consumer<CompletedTimestamp> listener) {
+        liveOutput.setListener(listener);
+    }
+
+    /** Asks for the deltas of {@code viewIds} in later timestamps; each says which views it does include. */
+    public void setViews(Set<Integer> viewIds) {
+        liveOutput.setViews(ViewSet.of(viewIds));
+    }
+
+    /**
+     * Returns about {@code maxBytes} of the consecutive timestamps after {@code afterTimestamp}: at least one, unless no
+     * later one has been passed to the listener. Fails with {@code CURSOR_EXPIRED} beyond a view's retention. A view has
+     * no deltas before it existed.
+     */
+    public CompletableFuture<List<CompletedTimestamp>> readHistory(
+            Set<Integer> viewIds, long afterTimestamp, int maxBytes) {
+        if (afterTimestamp >= liveOutput.getPublishedTimestamp()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        ViewSet views = ViewSet.of(viewIds);
+        return callWithRetries(layout -> {
+            GroupRange range = getRootRange(layout);
+            return new HistoryRequest(layout.generation(), range, views, afterTimestamp, maxBytes)
+                    .gatherPages(caller, layout, range.split(layout.getGroupCount()), List.of())
+                    .thenApply(HistoryPage::timestamps);
+        });
+    }
+
+    /**
+     * Reads the first pages of {@code request}, waiting until its timestamp is complete.
+     *
+     * @param partitionHash from {@code ReadRouting}; if present, only the shard that owns it is read
+     */
+    public CompletableFuture<ScanResult> startScan(ReadRequest request, OptionalLong partitionHash) {
+        return callWithRetries(layout -> {
+            int shardCount = layout.getShardCount();
+            IntStream shards = partitionHash.isPresent()
+                    ? IntStream.of(Hashing.getRangeIndex(partitionHash.getAsLong(), shardCount))
+                    : IntStream.range(0, shardCount);
+            List<ShardPosition> positions = shards.mapToObj(shard -> new ShardPosition(shard, ReadRequest.START))
+                    .toList();
+            return readPages(layout, new ScanPosition(request, shardCount, positions), partitionHash.isPresent());
+        });
+    }
+
+    /** Reads the next pages. If the number of shards has changed, it fails as retryable and the scan must start again. */
+    public CompletableFuture<ScanResult> continueScan(ScanPosition position) {
+        if (findLayout(position.shardCount()) == null) {
+            return CompletableFuture.failedFuture(LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "the cluster changed from shardCount=%d during the scan",
+                    position.shardCount()));
+        }
+        return callWithRetries(_ -> {
+            Layout layout = findLayout(position.shardCount());
+            return layout == null ? continueScan(position) : readPages(layout, position, false);
+        });
+    }
+
+    /** Returns the statistics of every shard, from one replica each. */
+    public CompletableFuture<List<ShardStatistics>> getStatistics() {
+        return callWithRetries(layout -> Futures.collectAll(IntStream.range(0, layout.getGroupCount())
+                        .mapToObj(group -> caller.call(
+                                layout.getReplicas(group),
+                                GroupStatistics.TYPE,
+                                new GroupStatistics.Request(layout.generation(), group),
+                                SCAN_HEDGE_DELAY))
+                        .toList())
+                .thenApply(groups -> groups.stream()
+                        .flatMap(group -> group.shards().stream())
+                        .toList()));
+    }
+
+    private CompletableFuture<ScanResult> readPages(Layout layout, ScanPosition position, boolean isLookup) {
+        List<ShardPosition> shards = position.remainingShards();
+        int readCount = Math.min(shards.size(), MAX_PARALLEL_SHARD_COUNT);
+        List<CompletableFuture<ReadPage>> reads = new ArrayList<>();
+        for (ShardPosition shard : shards.subList(0, readCount)) {
+            ReadRequest request = position.request().withPosition(shard.position());
+            reads.add(caller.call(
+                    layout.getReplicas(layout.getGroupOfShard(shard.shardIndex())),
+                    isLookup ? ShardRead.LOOKUP : ShardRead.SCAN,
+                    new ShardRead(layout.generation(), shard.shardIndex(), request.timestamp(), request.encode()),
+                    isLookup ? LOOKUP_HEDGE_DELAY : SCAN_HEDGE_DELAY));
+        }
+        return Futures.collectAll(reads).thenApply(pages -> {
+            List<ShardPosition> remaining = new ArrayList<>(shards.subList(readCount, shards.size()));
+            for (int index = 0; index < readCount; index++) {
+                if (!pages.get(index).isLast()) {
+                    remaining.add(new ShardPosition(
+                            shards.get(index).shardIndex(), pages.get(index).nextPosition()));
+                }
+            }
+            return new ScanResult(
+                    pages,
+                    remaining.isEmpty()
+                            ? null
+                            : new ScanPosition(position.request(), position.shardCount(), remaining));
+        });
+    }
+
+    private @Nullable Layout findLayout(int shardCount) {
+        return Stream.of(topology.serving(), topology.retiring())
+                .filter(layout -> layout != null && layout.getShardCount() == shardCount)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private GroupRange getRootRange(Layout layout) {
+        return new GroupRange(treeRotation % layout.getGroupCount(), layout.getGroupCount());
+    }
+
+    private <T> CompletableFuture<T> callWithRetries(Function<Layout, CompletableFuture<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        startAttempt(call, result, environment.getClock().getMonotonicMillis());
+        return result;
+    }
+
+    private <T> void startAttempt(
+            Function<Layout, CompletableFuture<T>> call, CompletableFuture<T> result, long startMillis) {
+        Layout layout = topology.serving();
+        CompletableFuture<T> attempt = layout == null
+                ? CompletableFuture.failedFuture(new LockstepException(ErrorCode.UNAVAILABLE, "no workers have joined"))
+                : call.apply(layout);
+        environment.whenComplete(attempt, result::complete, cause -> {
+            LockstepException failure = LockstepException.from(cause);
+            long elapsedMillis = environment.getClock().getMonotonicMillis() - startMillis;
+            if (failure.getCode().isRetryable() && elapsedMillis < RETRY_TIMEOUT_MILLIS) {
+                Duration delay = Duration.ofMillis(Math.clamp(elapsedMillis / 2, 10, 500));
+                environment.getScheduler().schedule(delay, () -> startAttempt(call, result, startMillis));
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private void pollTopology() {
+        environment.whenComplete(
+                coordinator.getTopology(topology.version()),
+                update -> {
+                    adoptTopology(update.topology());
+                    environment.getScheduler().schedule(TOPOLOGY_POLL_INTERVAL, this::pollTopology);
+                },
+                _ -> pollTopology());
+    }
+
+    private void adoptTopology(@Nullable Topology received) {
+        if (received != null && received.version() > topology.version()) {
+            topology = received;
+            Layout serving = received.serving();
+            if (serving != null) {
+                liveOutput.setLayout(serving, getRootRange(serving));
+            }
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.log.BlobId;
+import java.util.List;
+
+/**
+ * One group's saved checkpoint.
+ *
+ * @param baseTimestamp the complete checkpoint whose blobs it shares
+ * @param blobs everything that a restore needs, {@code manifest} included
+ */
+public record CheckpointReport(
+        long generation, int groupIndex, long timestamp, long baseTimestamp, BlobId manifest, List<BlobId> blobs) {}

@@ -1,0 +1,107 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Clock;
+import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a checkpoint starts, and recognizes when every group has saved it. */
+final class CheckpointScheduler {
+    /** The flagged record follows the request within this time; a replica that is further has seen it. */
+    private static final long FLAG_DELAY_MILLIS = 500;
+
+    /** A checkpoint and the blobs that it needs. */
+    record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs) {}
+
+    private final Clock clock;
+    private final WorkerHealth health;
+    private final long intervalMillis;
+    private final Map<Integer, CheckpointReport> reportsByGroup = new TreeMap<>();
+    private long requestMillis;
+    private long requestTimestamp;
+
+    CheckpointScheduler(Clock clock, WorkerHealth health, Duration interval) {
+        this.clock = clock;
+        this.health = health;
+        this.intervalMillis = interval.toMillis();
+        this.requestMillis = clock.getMonotonicMillis();
+    }
+
+    void addReport(Topology topology, CheckpointReport report) {
+        if (isUsable(topology, report)) {
+            reportsByGroup.merge(
+                    report.groupIndex(),
+                    report,
+                    (known, added) ->
+                            isUsable(topology, known) && known.timestamp() >= added.timestamp() ? known : added);
+        }
+    }
+
+    /** Returns the checkpoint that all groups have saved, if there is a new one and it may be committed. */
+    @Nullable
+    CompleteCheckpoint takeCompleteCheckpoint(Topology topology, Layout serving) {
+        reportsByGroup.values().removeIf(report -> !isUsable(topology, report));
+        List<CheckpointReport> reports = List.copyOf(reportsByGroup.values());
+        if (reports.size() < serving.getGroupCount()
+                || reports.stream()
+                        .anyMatch(report ->
+                                report.timestamp() != reports.getFirst().timestamp())) {
+            return null;
+        }
+        reportsByGroup.clear();
+        List<BlobId> manifests =
+                reports.stream().map(CheckpointReport::manifest).toList();
+        return new CompleteCheckpoint(
+                new Checkpoint(reports.getFirst().timestamp(), serving.generation(), manifests),
+                reports.stream().flatMap(report -> report.blobs().stream()).toList());
+    }
+
+    /**
+     * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, or at once for a stale
+     * replica, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
+     */
+    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp) {
+        Checkpoint checkpoint = topology.checkpoint();
+        boolean isDue = clock.getMonotonicMillis() - requestMillis >= intervalMillis
+                || serving.getWorkers().stream()
+                        .anyMatch(worker -> health.needsNewerCheckpoint(serving, worker, checkpoint));
+        if (!isDue
+                || topology.pending() != null
+                || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {
+            return false;
+        }
+        requestMillis = clock.getMonotonicMillis();
+        requestTimestamp = latestTimestamp;
+        return true;
+    }
+
+    private boolean isReady(Layout serving, List<Address> group, Checkpoint checkpoint) {
+        for (Address worker : group) {
+            ReplicaStatus replica = health.findReplica(serving, worker);
+            if (replica != null && replica.isWritingCheckpoint() && health.isKeepingUp(serving, worker)) {
+                return false;
+            }
+        }
+        ReplicaStatus writer = health.findReplica(serving, group.getFirst());
+        return writer != null
+                && health.isKeepingUp(serving, group.getFirst())
+                && writer.checkpointTimestamp() == checkpoint.timestamp()
+                && writer.completedTimestamp() > requestTimestamp + FLAG_DELAY_MILLIS;
+    }
+
+    /** Only the blobs of the committed checkpoint are certain to exist, so a report must be based on that one. */
+    private static boolean isUsable(Topology topology, CheckpointReport report) {
+        return topology.isServing(report.generation())
+                && topology.pending() == null
+                && report.baseTimestamp() == topology.checkpoint().timestamp()
+                && report.timestamp() > report.baseTimestamp();
+    }
+}

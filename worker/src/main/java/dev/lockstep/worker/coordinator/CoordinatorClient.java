@@ -1,0 +1,117 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import dev.lockstep.worker.status.TopologyUpdate;
+import dev.lockstep.worker.topology.HistoryHold;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the {@link WorkerCoordinator}. Each request is idempotent and goes to every sequencer, of which only the leader
+ * answers. A call fails with {@code UNAVAILABLE} if no leader has answered within about 10 s.
+ */
+public final class CoordinatorClient {
+    record HoldChange(String name, @Nullable HistoryHold hold) {}
+
+    record DrainChange(Address worker, boolean isDraining) {}
+
+    static final RpcType<Long, TopologyUpdate> GET_TOPOLOGY =
+            RpcType.of(350, Lane.LIVE, Long.class, TopologyUpdate.class);
+    static final RpcType<Empty, WorkerClusterStatus> GET_STATUS =
+            RpcType.of(351, Lane.LIVE, Empty.class, WorkerClusterStatus.class);
+    static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
+            RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
+    static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
+    static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
+    static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);
+
+    private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_ATTEMPT_COUNT = 20;
+
+    private final Messenger messenger;
+    private final Environment environment;
+    private final SequencerClient sequencers;
+
+    public CoordinatorClient(Messenger messenger, SequencerClient sequencers) {
+        this.messenger = messenger;
+        this.environment = messenger.getEnvironment();
+        this.sequencers = sequencers;
+    }
+
+    public CompletableFuture<TopologyUpdate> getTopology(long knownVersion) {
+        return callLeader(GET_TOPOLOGY, knownVersion);
+    }
+
+    public CompletableFuture<WorkerClusterStatus> getClusterStatus() {
+        return callLeader(GET_STATUS, new Empty());
+    }
+
+    public CompletableFuture<Empty> reportCheckpoint(CheckpointReport report) {
+        return callLeader(REPORT_CHECKPOINT, report);
+    }
+
+    /** Reports that two replicas of {@code generation} disagree; the workers then replay from the checkpoint. */
+    public CompletableFuture<Empty> reportDivergence(long generation) {
+        return callLeader(REPORT_DIVERGENCE, generation);
+    }
+
+    /**
+     * Durably keeps the history of {@code viewIds} after {@code afterTimestamp}, as far as it still exists, replacing
+     * any hold of the same name. Each call is a replicated write, so advance a hold every few seconds at most.
+     */
+    public CompletableFuture<Empty> holdHistory(String name, Set<Integer> viewIds, long afterTimestamp) {
+        return callLeader(CHANGE_HOLD, new HoldChange(name, new HistoryHold(new TreeSet<>(viewIds), afterTimestamp)));
+    }
+
+    public CompletableFuture<Empty> releaseHistory(String name) {
+        return callLeader(CHANGE_HOLD, new HoldChange(name, null));
+    }
+
+    /** Starts or cancels moving the shards off {@code worker}. It may be stopped once its state is {@code DRAINED}. */
+    public CompletableFuture<Empty> setDraining(Address worker, boolean isDraining) {
+        return callLeader(CHANGE_DRAIN, new DrainChange(worker, isDraining));
+    }
+
+    private <Q, R> CompletableFuture<R> callLeader(RpcType<Q, R> type, Q request) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        sendAttempt(type, request, result, 0);
+        return result;
+    }
+
+    private <Q, R> void sendAttempt(RpcType<Q, R> type, Q request, CompletableFuture<R> result, int attemptIndex) {
+        if (result.isDone()) {
+            return;
+        }
+        List<Address> members = sequencers.getSequencers();
+        if (attemptIndex == MAX_ATTEMPT_COUNT) {
+            result.completeExceptionally(
+                    LockstepException.format(ErrorCode.UNAVAILABLE, "no leader among sequencers=%s answered", members));
+            return;
+        }
+        for (Address member : members) {
+            environment.whenComplete(
+                    messenger.call(member, type, request, ATTEMPT_TIMEOUT), result::complete, failure -> {
+                        if (failure instanceof LockstepException refusal
+                                && !refusal.getCode().isRetryable()) {
+                            result.completeExceptionally(refusal);
+                        }
+                    });
+        }
+        environment
+                .getScheduler()
+                .schedule(RESEND_INTERVAL, () -> sendAttempt(type, request, result, attemptIndex + 1));
+    }
+}

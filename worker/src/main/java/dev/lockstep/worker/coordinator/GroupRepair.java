@@ -1,0 +1,111 @@
+package dev.lockstep.worker.coordinator;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Keeps each group of the serving layout at full strength.
+ *
+ * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up; a dead
+ * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
+ */
+final class GroupRepair {
+    private final Topology topology;
+    private final Layout layout;
+    private final WorkerHealth health;
+    private final int replicaCount;
+    private final List<List<Address>> groups = new ArrayList<>();
+    private final List<WorkerStatus> idleWorkers;
+
+    private GroupRepair(Topology topology, Layout layout, WorkerHealth health, int replicaCount) {
+        this.topology = topology;
+        this.layout = layout;
+        this.health = health;
+        this.replicaCount = replicaCount;
+        layout.groups().forEach(replicas -> groups.add(new ArrayList<>(replicas)));
+        Set<Address> members = new HashSet<>();
+        topology.getLayouts().forEach(any -> members.addAll(any.getWorkers()));
+        this.idleWorkers = new ArrayList<>(health.getEligibleWorkers(topology));
+        idleWorkers.removeIf(worker -> members.contains(worker.address()));
+    }
+
+    static Layout repairGroups(Topology topology, Layout layout, WorkerHealth health, int replicaCount) {
+        GroupRepair repair = new GroupRepair(topology, layout, health, replicaCount);
+        repair.groups.stream()
+                .sorted(Comparator.comparingLong(repair::countHealthy))
+                .forEachOrdered(group -> {
+                    repair.addSuccessor(group);
+                    repair.removeReplaced(group);
+                    repair.chooseWriter(group);
+                });
+        return layout.withGroups(repair.groups);
+    }
+
+    /** Returns whether a group can continue only if every worker goes back to the checkpoint. */
+    static boolean hasLostGroup(Layout layout, WorkerHealth health, Checkpoint checkpoint) {
+        Predicate<Address> isStale = worker -> health.needsNewerCheckpoint(layout, worker, checkpoint);
+        return layout.groups().stream()
+                .anyMatch(group ->
+                        group.stream().anyMatch(isStale) && group.stream().allMatch(isStale.or(health::isDead)));
+    }
+
+    private long countHealthy(List<Address> group) {
+        return group.stream()
+                .filter(worker -> !health.needsReplacement(topology, worker))
+                .count();
+    }
+
+    private void addSuccessor(List<Address> group) {
+        if (countHealthy(group) < replicaCount && !idleWorkers.isEmpty()) {
+            List<WorkerStatus> members = group.stream()
+                    .map(health::findWorker)
+                    .filter(Objects::nonNull)
+                    .toList();
+            WorkerStatus successor = ReplicaPlacement.chooseReplica(idleWorkers, members);
+            idleWorkers.remove(successor);
+            group.stream().filter(health::isDead).findFirst().ifPresent(group::remove);
+            group.add(successor.address());
+        } else if (group.stream().allMatch(health::isDead)) {
+            borrowReplica(group);
+        }
+    }
+
+    /** The two groups swap workers, so that the dead one rejoins the donor if it comes back. */
+    private void borrowReplica(List<Address> group) {
+        for (List<Address> donor : groups) {
+            if (donor.size() > 1 && donor.stream().allMatch(worker -> health.findWorker(worker) != null)) {
+                donor.set(donor.size() - 1, group.set(0, donor.getLast()));
+                return;
+            }
+        }
+    }
+
+    private void removeReplaced(List<Address> group) {
+        List<Address> caughtUp = group.stream()
+                .filter(worker -> !health.needsReplacement(topology, worker) && health.isCaughtUp(layout, worker))
+                .limit(replicaCount)
+                .toList();
+        if (caughtUp.size() == replicaCount) {
+            group.retainAll(caughtUp);
+        }
+    }
+
+    private void chooseWriter(List<Address> group) {
+        int index = Iterables.indexOf(group, worker -> health.isKeepingUp(layout, worker));
+        if (index > 0) {
+            Collections.swap(group, 0, index);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses workers for groups, so that a group's replicas are in different zones, or at least on different machines. */
+final class ReplicaPlacement {
+    private static final Comparator<WorkerStatus> LOCATION_ORDER = Comparator.comparing(WorkerStatus::zone)
+            .thenComparing(WorkerStatus::machine)
+            .thenComparing(WorkerStatus::address);
+
+    private ReplicaPlacement() {}
+
+    /**
+     * Forms {@code groupCount} groups, using spares last. The workers are dealt to the groups in location order, so one
+     * group gets two from a zone or machine only if that holds more workers than there are groups.
+     */
+    static Layout createLayout(long generation, List<WorkerStatus> candidates, int groupCount, int replicaCount) {
+        List<WorkerStatus> workers = candidates.stream()
+                .sorted(Comparator.comparing(WorkerStatus::isSpare))
+                .limit((long) groupCount * replicaCount)
+                .sorted(LOCATION_ORDER)
+                .toList();
+        List<List<Address>> groups = new ArrayList<>();
+        for (int index = 0; index < workers.size(); index++) {
+            if (index < groupCount) {
+                groups.add(new ArrayList<>());
+            }
+            groups.get(index % groupCount).add(workers.get(index).address());
+        }
+        int shardsPerGroup =
+                workers.stream().mapToInt(WorkerStatus::threadCount).min().orElseThrow();
+        return new Layout(generation, shardsPerGroup, groups);
+    }
+
+    /** Returns the candidate that shares the least with {@code members}. */
+    static WorkerStatus chooseReplica(List<WorkerStatus> candidates, List<WorkerStatus> members) {
+        Comparator<WorkerStatus> order = Comparator.comparing((WorkerStatus candidate) ->
+                        members.stream().anyMatch(member -> member.machine().equals(candidate.machine())))
+                .thenComparing(candidate ->
+                        members.stream().anyMatch(member -> member.zone().equals(candidate.zone())))
+                .thenComparing(WorkerStatus::isSpare);
+        return Collections.min(candidates, order);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the workers for operators. */
+final class StatusBuilder {
+    private final Topology topology;
+    private final Layout serving;
+    private final WorkerHealth health;
+
+    StatusBuilder(Topology topology, WorkerHealth health) {
+        this.topology = topology;
+        this.serving = Objects.requireNonNullElse(topology.serving(), new Layout(0, 0, List.of()));
+        this.health = health;
+    }
+
+    WorkerClusterStatus buildStatus() {
+        Set<Address> addresses = new TreeSet<>(serving.getWorkers());
+        health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
+        Layout pending = topology.pending();
+        return new WorkerClusterStatus(
+                serving.getGroupCount(),
+                pending == null ? null : pending.getGroupCount(),
+                topology.checkpoint().timestamp(),
+                findFrontierHolder(),
+                addresses.stream().map(this::describeWorker).toList());
+    }
+
+    private WorkerClusterStatus.Worker describeWorker(Address address) {
+        int groupIndex = serving.findGroup(address);
+        WorkerStatus worker = health.findWorker(address);
+        ReplicaStatus replica = health.findReplica(serving, address);
+        return new WorkerClusterStatus.Worker(
+                address,
+                getState(address, groupIndex >= 0),
+                groupIndex < 0 ? null : groupIndex,
+                replica == null ? 0 : replica.completedTimestamp(),
+                replica == null || replica.lagMillis() == Long.MAX_VALUE ? 0 : replica.lagMillis(),
+                worker == null ? 0 : worker.stateBytes());
+    }
+
+    private State getState(Address worker, boolean isMember) {
+        if (health.findWorker(worker) == null) {
+            return State.UNRESPONSIVE;
+        }
+        boolean isInLayout =
+                isMember || topology.getLayouts().stream().anyMatch(layout -> layout.findGroup(worker) >= 0);
+        if (topology.drainingWorkers().contains(worker)) {
+            return isInLayout ? State.DRAINING : State.DRAINED;
+        }
+        if (health.isStraggler(worker)) {
+            return State.STRAGGLING;
+        }
+        if (!isMember) {
+            return isInLayout ? State.CATCHING_UP : State.SPARE;
+        }
+        ReplicaStatus replica = health.findReplica(serving, worker);
+        if (replica == null || replica.phase() != Phase.RUNNING) {
+            return State.RESTORING;
+        }
+        return health.isCaughtUp(serving, worker) ? State.SERVING : State.CATCHING_UP;
+    }
+
+    private @Nullable Address findFrontierHolder() {
+        Comparator<Address> order = Comparator.comparingLong(this::getActiveMicros);
+        return serving.groups().stream()
+                .map(group -> Collections.min(group, order))
+                .max(order)
+                .orElse(null);
+    }
+
+    private long getActiveMicros(Address worker) {
+        ReplicaStatus replica = health.findReplica(serving, worker);
+        return replica == null || !health.isKeepingUp(serving, worker) ? Long.MAX_VALUE : replica.activeMicros();
+    }
+}

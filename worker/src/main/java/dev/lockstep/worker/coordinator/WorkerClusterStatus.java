@@ -1,0 +1,64 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.transport.Address;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers as the coordinator sees them.
+ *
+ * @param groupCount the groups of the serving layout; 0 until the first workers have joined
+ * @param pendingGroupCount the number of groups to which the cluster is changing, if it is
+ * @param frontierHolder the worker that the others wait for: one of a group that has no replica keeping up, or else the
+ *     faster replica of the group that takes longest over a timestamp
+ */
+public record WorkerClusterStatus(
+        int groupCount,
+        @Nullable Integer pendingGroupCount,
+        long checkpointTimestamp,
+        @Nullable Address frontierHolder,
+        List<Worker> workers) {
+    /** One worker; the timestamp and the lag are 0 unless it is computing in the serving layout. */
+    public record Worker(
+            Address address,
+            State state,
+            @Nullable Integer replicaGroup,
+            long completedTimestamp,
+            long lagMillis,
+            long stateBytes) {}
+
+    /** What a worker is doing. */
+    public enum State {
+        /** In a group and caught up: its peer may be restarted. */
+        SERVING,
+        CATCHING_UP,
+        RESTORING,
+        /** Too slow, and replaced as soon as a worker is idle. */
+        STRAGGLING,
+        UNRESPONSIVE,
+        /** In no group, and available for one. */
+        SPARE,
+        DRAINING,
+        /** In no layout any more: it may be stopped. */
+        DRAINED
+    }
+
+    /** Returns whether every group has a replica that is caught up. */
+    public boolean isServing() {
+        long servingGroupCount = workers.stream()
+                .filter(worker -> worker.state == State.SERVING || worker.state == State.DRAINING)
+                .map(Worker::replicaGroup)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
+        return groupCount > 0 && servingGroupCount == groupCount;
+    }
+
+    public @Nullable Worker findWorker(Address address) {
+        return workers.stream()
+                .filter(worker -> worker.address.equals(address))
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,282 @@
+package dev.lockstep.worker.coordinator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
+import dev.lockstep.worker.status.Heartbeats;
+import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.TopologyUpdate;
+import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Places the workers and commits their checkpoints. One runs in each sequencer process and acts while that leads.
+ *
+ * <p>Its only durable state is the {@link Topology}, changed by compare-and-set, so a deposed leader changes nothing.
+ * No decision affects results, which are a function of the log; a wrong suspicion costs only time.
+ */
+public final class WorkerCoordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final int FORMAT_VERSION = 1;
+    private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
+
+    /** The Raft log checksums these bytes. */
+    private record StoredTopology(int formatVersion, Topology topology) {
+        StoredTopology {
+            checkArgument(formatVersion == FORMAT_VERSION, "topology formatVersion=%s is not supported", formatVersion);
+        }
+    }
+
+    private record Command(UnaryOperator<Topology> change, CompletableFuture<Empty> result) {}
+
+    private final Messenger messenger;
+    private final Environment environment;
+    private final SequencerNode sequencer;
+    private final CoordinatorConfiguration configuration;
+    private final WorkerHealth health;
+    private final CheckpointScheduler checkpoints;
+    private final Rescaler rescaler;
+    private final List<Command> commands = new ArrayList<>();
+    private final Set<Address> directReporters = new TreeSet<>();
+    private Topology topology = Topology.INITIAL;
+    private boolean isCommitting;
+
+    /** Starts the coordinator on the event loop of {@code sequencer}. */
+    public WorkerCoordinator(Messenger messenger, SequencerNode sequencer, CoordinatorConfiguration configuration) {
+        this.messenger = messenger;
+        this.environment = messenger.getEnvironment();
+        this.sequencer = sequencer;
+        this.configuration = configuration;
+        this.health = new WorkerHealth(environment.getClock(), configuration);
+        this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
+        this.rescaler = new Rescaler(environment.getClock(), health, configuration.replicaCount());
+        registerHandlers();
+        environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);
+    }
+
+    private void registerHandlers() {
+        messenger.register(Heartbeats.TYPE, this::handleHeartbeats);
+        registerQuery(CoordinatorClient.GET_TOPOLOGY, version -> TopologyUpdate.forReceiver(topology, version));
+        registerQuery(CoordinatorClient.GET_STATUS, _ -> new StatusBuilder(topology, health).buildStatus());
+        registerQuery(CoordinatorClient.REPORT_CHECKPOINT, report -> {
+            checkpoints.addReport(topology, report);
+            return new Empty();
+        });
+        registerCommand(CoordinatorClient.REPORT_DIVERGENCE, WorkerCoordinator::handleDivergence);
+        registerCommand(
+                CoordinatorClient.CHANGE_HOLD, (current, change) -> current.withHold(change.name(), change.hold()));
+        registerCommand(
+                CoordinatorClient.CHANGE_DRAIN,
+                (current, change) -> current.withDraining(change.worker(), change.isDraining()));
+    }
+
+    private <Q, R> void registerQuery(RpcType<Q, R> type, Function<Q, R> handler) {
+        messenger.register(
+                type,
+                (_, request) -> loadTopologyIfLeader()
+                        ? CompletableFuture.completedFuture(handler.apply(request))
+                        : new CompletableFuture<>());
+    }
+
+    private <Q> void registerCommand(RpcType<Q, Empty> type, BiFunction<Topology, Q, Topology> change) {
+        messenger.register(type, (_, request) -> {
+            CompletableFuture<Empty> result = new CompletableFuture<>();
+            if (sequencer.isLeader()) {
+                commands.add(new Command(current -> change.apply(current, request), result));
+            }
+            return result;
+        });
+    }
+
+    private void handleHeartbeats(Address source, Heartbeats heartbeats) {
+        health.addHeartbeats(heartbeats);
+        if (loadTopologyIfLeader()) {
+            directReporters.add(source);
+            if (heartbeats.topologyVersion() < topology.version()) {
+                messenger.send(source, TopologyUpdate.TYPE, new TopologyUpdate(topology));
+            }
+        }
+    }
+
+    private boolean loadTopologyIfLeader() {
+        if (!sequencer.isLeader()) {
+            return false;
+        }
+        WorkerState state = sequencer.getWorkerState();
+        if (state.version() > topology.version()) {
+            topology = CODEC.decode(state.value()).topology;
+            messenger.multicast(directReporters, TopologyUpdate.TYPE, new TopologyUpdate(topology));
+            directReporters.clear();
+        }
+        return true;
+    }
+
+    private void updateTopology() {
+        if (!loadTopologyIfLeader()) {
+            commands.clear();
+            return;
+        }
+        health.refresh(topology);
+        if (isCommitting) {
+            return;
+        }
+        Layout serving = topology.serving();
+        CompleteCheckpoint complete = serving == null ? null : checkpoints.takeCompleteCheckpoint(topology, serving);
+        if (serving != null && complete != null) {
+            commitCheckpoint(serving, complete);
+        } else if (!commands.isEmpty()) {
+            executeCommands();
+        } else {
+            commitTopology(serving == null ? createFirstLayout() : maintainLayouts(serving), () -> {});
+        }
+    }
+
+    private void executeCommands() {
+        List<Command> executed = List.copyOf(commands);
+        commands.clear();
+        Topology next = topology;
+        for (Command command : executed) {
+            next = command.change.apply(next);
+        }
+        commitTopology(next, () -> executed.forEach(command -> command.result.complete(new Empty())));
+    }
+
+    private Topology createFirstLayout() {
+        List<WorkerStatus> workers = health.getEligibleWorkers(topology);
+        int workerCount =
+                (int) workers.stream().filter(worker -> !worker.isSpare()).count();
+        int expectedCount = configuration.initialWorkerCount();
+        if (expectedCount > 0 ? workerCount < expectedCount : workerCount == 0 || !health.isSettled()) {
+            return topology;
+        }
+        int groupCount = Math.max(1, workerCount / configuration.replicaCount());
+        Layout layout = ReplicaPlacement.createLayout(
+                topology.version() + 1, workers, groupCount, configuration.replicaCount());
+        return topology.withLayouts(layout, null, null);
+    }
+
+    private Topology maintainLayouts(Layout serving) {
+        if (GroupRepair.hasLostGroup(serving, health, topology.checkpoint())) {
+            return rollBack(topology, "a replica group has lost its state");
+        }
+        Layout repaired = GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount());
+        if (!repaired.equals(serving)) {
+            return topology.withLayouts(repaired, topology.pending(), topology.retiring());
+        }
+        Topology next = rescaler.advanceRescaling(topology, serving);
+        for (Address worker : topology.drainingWorkers()) {
+            if (health.isDead(worker) && serving.findGroup(worker) < 0) {
+                next = next.withDraining(worker, false);
+            }
+        }
+        if (next.equals(topology)
+                && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp())) {
+            sequencer.requestCheckpoint();
+        }
+        return next;
+    }
+
+    private static Topology handleDivergence(Topology current, long generation) {
+        Layout serving = current.serving();
+        return serving != null && serving.generation() == generation
+                ? rollBack(current, "two replicas disagree")
+                : current;
+    }
+
+    /** Starts a new generation, in which every worker restores the checkpoint and replays the log. */
+    private static Topology rollBack(Topology current, String reason) {
+        Layout serving = requireNonNull(current.serving());
+        LOGGER.warn(
+                "Rolling the workers back to checkpoint timestamp={}: {}",
+                current.checkpoint().timestamp(),
+                reason);
+        return current.withLayouts(
+                new Layout(current.version() + 1, serving.shardsPerGroup(), serving.groups()), null, null);
+    }
+
+    /** Older blobs and records stay for the replicas that are still restoring from them or replaying them. */
+    private void commitCheckpoint(Layout serving, CompleteCheckpoint complete) {
+        WorkerState state = sequencer.getWorkerState();
+        Set<BlobId> liveBlobs = new LinkedHashSet<>(complete.blobs());
+        if (health.getReplicas(serving).anyMatch(replica -> replica.phase() == Phase.RESTORING)) {
+            liveBlobs.addAll(state.liveBlobs());
+        }
+        long replayFloor = health.getReplicas(serving)
+                .filter(replica -> replica.phase() != Phase.STALE)
+                .mapToLong(ReplicaStatus::completedTimestamp)
+                .reduce(complete.checkpoint().timestamp(), Math::min);
+        Topology next = topology.withCheckpoint(complete.checkpoint());
+        commitState(next, Math.max(replayFloor, state.replayFloorTimestamp()), List.copyOf(liveBlobs), isCommitted -> {
+            if (!isCommitted && sequencer.getWorkerState().version() == state.version()) {
+                commands.add(new Command(
+                        current -> rollBack(current, "blobs of a new checkpoint have been collected"),
+                        new CompletableFuture<>()));
+            }
+        });
+    }
+
+    private void commitTopology(Topology next, Runnable successListener) {
+        if (next.equals(topology)) {
+            successListener.run();
+            return;
+        }
+        LOGGER.info("Committing topology version={}: {}", topology.version() + 1, describeLayouts(next));
+        WorkerState state = sequencer.getWorkerState();
+        commitState(next, state.replayFloorTimestamp(), state.liveBlobs(), isCommitted -> {
+            if (isCommitted) {
+                successListener.run();
+            }
+        });
+    }
+
+    private void commitState(Topology next, long replayFloor, List<BlobId> liveBlobs, Consumer<Boolean> listener) {
+        long version = topology.version() + 1;
+        byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, next.withVersion(version)));
+        isCommitting = true;
+        environment.whenComplete(
+                sequencer.compareAndSetWorkerState(new WorkerState(version, value, replayFloor, liveBlobs)),
+                isCommitted -> {
+                    isCommitting = false;
+                    loadTopologyIfLeader();
+                    listener.accept(isCommitted);
+                },
+                _ -> isCommitting = false);
+    }
+
+    private static String describeLayouts(Topology described) {
+        return described.getLayouts().stream()
+                .map(layout -> "generation=%d groupCount=%d workerCount=%d"
+                        .formatted(
+                                layout.generation(),
+                                layout.getGroupCount(),
+                                layout.getWorkers().size()))
+                .collect(Collectors.joining("; "));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Clock;
+import dev.lockstep.worker.status.HeartbeatTable;
+import dev.lockstep.worker.status.Heartbeats;
+import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's failure detector: classifies the workers from their heartbeats at each {@link #refresh}. */
+final class WorkerHealth {
+    /** A replica that trails the fastest by no more than this can take over without a noticeable stall. */
+    private static final long CAUGHT_UP_LAG_MILLIS = 400;
+
+    /** A replica that trails the fastest by more than this is not merely sampled at a bad moment. */
+    private static final long BEHIND_LAG_MILLIS = 3_000;
+
+    private static final int RESPONSIVE_INTERVALS = 5;
+    private static final long QUARANTINE_MILLIS = 600_000;
+
+    private record LagSample(long timeMillis, long lagMillis) {}
+
+    private final Clock clock;
+    private final CoordinatorConfiguration configuration;
+    private final HeartbeatTable heartbeats;
+    private final Map<Address, WorkerStatus> responsiveWorkers = new TreeMap<>();
+    private final Set<Address> recentWorkers = new HashSet<>();
+    private final Map<Address, LagSample> fallingBehindSince = new HashMap<>();
+    private final Map<Address, Long> quarantineExpiryMillis = new HashMap<>();
+    private long observedSinceMillis;
+    private long lastRefreshMillis;
+    private long lastArrivalMillis;
+    private long minLagMillis;
+
+    WorkerHealth(Clock clock, CoordinatorConfiguration configuration) {
+        this.clock = clock;
+        this.configuration = configuration;
+        this.heartbeats = new HeartbeatTable(clock);
+        this.observedSinceMillis = clock.getMonotonicMillis();
+        this.lastRefreshMillis = observedSinceMillis;
+    }
+
+    void addHeartbeats(Heartbeats added) {
+        heartbeats.addHeartbeats(added);
+    }
+
+    /** After a gap between calls, as when this node was paused or did not lead, silence is measured afresh. */
+    void refresh(Topology topology) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (nowMillis - lastRefreshMillis > 1_000) {
+            observedSinceMillis = nowMillis;
+        }
+        lastRefreshMillis = nowMillis;
+        Set<Address> previous = new HashSet<>(responsiveWorkers.keySet());
+        responsiveWorkers.clear();
+        recentWorkers.clear();
+        long responsiveAgeMillis = RESPONSIVE_INTERVALS * Heartbeats.getIntervalMillis(topology);
+        for (Heartbeats.Entry entry :
+                heartbeats.retainRecent(configuration.failureTimeout().toMillis())) {
+            recentWorkers.add(entry.status().address());
+            if (entry.ageMillis() <= responsiveAgeMillis) {
+                responsiveWorkers.put(entry.status().address(), entry.status());
+            }
+        }
+        if (!previous.equals(responsiveWorkers.keySet())) {
+            lastArrivalMillis = nowMillis;
+        }
+        quarantineExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
+        if (topology.serving() != null) {
+            detectStragglers(topology.serving(), nowMillis);
+        }
+    }
+
+    Collection<WorkerStatus> getResponsiveWorkers() {
+        return responsiveWorkers.values();
+    }
+
+    /** Returns the workers that may be given shards. */
+    List<WorkerStatus> getEligibleWorkers(Topology topology) {
+        return responsiveWorkers.values().stream()
+                .filter(worker -> !needsReplacement(topology, worker.address()))
+                .toList();
+    }
+
+    /** Returns whether the set of responsive workers has been unchanged for the settle time. */
+    boolean isSettled() {
+        return lastRefreshMillis - lastArrivalMillis
+                >= configuration.settleTime().toMillis();
+    }
+
+    @Nullable
+    WorkerStatus findWorker(Address worker) {
+        return responsiveWorkers.get(worker);
+    }
+
+    @Nullable
+    ReplicaStatus findReplica(Layout layout, Address worker) {
+        WorkerStatus status = responsiveWorkers.get(worker);
+        return status == null ? null : status.findReplica(layout.generation());
+    }
+
+    /** Returns the statuses of the responsive workers of {@code layout}. */
+    Stream<ReplicaStatus> getReplicas(Layout layout) {
+        return layout.getWorkers().stream()
+                .map(worker -> findReplica(layout, worker))
+                .filter(Objects::nonNull);
+    }
+
+    boolean isDead(Address worker) {
+        return !recentWorkers.contains(worker)
+                && lastRefreshMillis - observedSinceMillis
+                        > configuration.failureTimeout().toMillis();
+    }
+
+    boolean isStraggler(Address worker) {
+        return quarantineExpiryMillis.containsKey(worker);
+    }
+
+    boolean needsReplacement(Topology topology, Address worker) {
+        return isDead(worker)
+                || isStraggler(worker)
+                || topology.drainingWorkers().contains(worker);
+    }
+
+    boolean isCaughtUp(Layout layout, Address worker) {
+        return isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
+    }
+
+    boolean isKeepingUp(Layout layout, Address worker) {
+        return isWithinLag(layout, worker, BEHIND_LAG_MILLIS);
+    }
+
+    /** Returns whether {@code worker} has stopped, and {@code checkpoint} is not new enough to restart it from. */
+    boolean needsNewerCheckpoint(Layout layout, Address worker, Checkpoint checkpoint) {
+        ReplicaStatus replica = findReplica(layout, worker);
+        return replica != null
+                && replica.phase() == Phase.STALE
+                && replica.completedTimestamp() >= checkpoint.timestamp();
+    }
+
+    private boolean isWithinLag(Layout layout, Address worker, long toleranceMillis) {
+        ReplicaStatus replica = findReplica(layout, worker);
+        return replica != null
+                && replica.phase() == Phase.RUNNING
+                && replica.lagMillis() != Long.MAX_VALUE
+                && replica.lagMillis() - minLagMillis <= toleranceMillis;
+    }
+
+    /** A straggler is behind, and no closer than a timeout earlier; a replica that is catching up gets closer. */
+    private void detectStragglers(Layout layout, long nowMillis) {
+        minLagMillis = getReplicas(layout)
+                .filter(replica -> replica.phase() == Phase.RUNNING)
+                .mapToLong(ReplicaStatus::lagMillis)
+                .min()
+                .orElse(0);
+        for (Address worker : layout.getWorkers()) {
+            ReplicaStatus replica = findReplica(layout, worker);
+            if (replica == null || replica.phase() != Phase.RUNNING || isKeepingUp(layout, worker)) {
+                fallingBehindSince.remove(worker);
+                if (replica != null && isCaughtUp(layout, worker)) {
+                    quarantineExpiryMillis.remove(worker);
+                }
+                continue;
+            }
+            LagSample current = new LagSample(nowMillis, replica.lagMillis() - minLagMillis);
+            LagSample since = fallingBehindSince.computeIfAbsent(worker, _ -> current);
+            if (nowMillis - since.timeMillis >= configuration.stragglerTimeout().toMillis()) {
+                fallingBehindSince.put(worker, current);
+                if (current.lagMillis >= since.lagMillis) {
+                    quarantineExpiryMillis.put(worker, nowMillis + QUARANTINE_MILLIS);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package dev.lockstep.worker.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.topology.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's side of the all-shard exchange between two stages.
+ *
+ * <p>An exchange is one round for each hop of the {@link ExchangeGrid}. In a round, the replica sends one message to
+ * each replica of each neighbor group and waits for the first copy from each neighbor group, so a slow replica delays
+ * nobody. Finishing an exchange implies that some replica of every group has started it.
+ */
+public final class Exchange {
+    /** The interval at which the owner calls {@link #repair}. */
+    public static final Duration REPAIR_INTERVAL = Duration.ofMillis(100);
+
+    private static final long TOTAL_WINDOW_BYTES = 32 << 20;
+    private static final int PROBE_INTERVAL_TICKS = 5;
+
+    /** The exchange in progress: its current round, and the parcels that stay in this group during that round. */
+    private record Transfer(Round round, List<Parcel> localParcels, Consumer<List<Parcel>> receiver) {}
+
+    private record Route(int destinationShard, int remainingDistance) {}
+
+    private final Messenger messenger;
+    private final long generation;
+    private final int groupIndex;
+    private final int shardsPerGroup;
+    private final long retentionBytes;
+    private final ExchangeGrid grid;
+    private final PayloadCombiner combiner = new PayloadCombiner();
+    private final List<Set<Integer>> neighborsByHop = new ArrayList<>();
+    private final Map<Integer, NeighborLink> links = new TreeMap<>();
+    private final TreeMap<Round, Map<Integer, List<Parcel>>> inbox = new TreeMap<>();
+    private @Nullable Transfer transfer;
+    private Round lastFinishedRound;
+    private long completedTimestamp;
+    private int idleTickCount;
+
+    /** Starts after {@code startTimestamp}, and retains up to {@code retentionBytes} for replicas that lag. */
+    public Exchange(Messenger messenger, Layout layout, int groupIndex, long startTimestamp, long retentionBytes) {
+        this.messenger = messenger;
+        this.generation = layout.generation();
+        this.groupIndex = groupIndex;
+        this.shardsPerGroup = layout.shardsPerGroup();
+        this.retentionBytes = retentionBytes;
+        this.grid = new ExchangeGrid(layout.getGroupCount());
+        this.completedTimestamp = startTimestamp;
+        this.lastFinishedRound = Round.getEndOf(startTimestamp);
+        Set<Integer> neighbors = new TreeSet<>();
+        for (int hop = 0; hop < grid.getHopCount(); hop++) {
+            neighborsByHop.add(grid.getNeighbors(groupIndex, hop));
+            neighbors.addAll(neighborsByHop.getLast());
+        }
+        for (int neighbor : neighbors) {
+            links.put(neighbor, new NeighborLink(messenger, startTimestamp, TOTAL_WINDOW_BYTES / neighbors.size()));
+        }
+        updateLayout(layout);
+        links.values().forEach(link -> sendStatus(link, link.getReplicas(), true, null));
+    }
+
+    public void updateLayout(Layout layout) {
+        links.forEach((neighbor, link) -> link.setReplicas(layout.getReplicas(neighbor)));
+    }
+
+    /**
+     * Sends the outboxes of this group's shards, indexed by destination shard with null for nothing, and passes the parcels for this
+     * group to {@code receiver}, possibly before returning. The stages of a timestamp are exchanged in order.
+     */
+    public void exchangeStage(long timestamp, int stage, List<byte[][]> outboxes, Consumer<List<Parcel>> receiver) {
+        List<Parcel> parcels = new ArrayList<>();
+        for (byte[][] outbox : outboxes) {
+            for (int shard = 0; shard < outbox.length; shard++) {
+                if (outbox[shard] != null) {
+                    parcels.add(new Parcel(shard, grid.getDistance(groupIndex, shard / shardsPerGroup), outbox[shard]));
+                }
+            }
+        }
+        startRound(new Round(timestamp, stage * grid.getHopCount()), parcels, receiver);
+    }
+
+    /** Ends a timestamp. Neighbors that are ahead were sent no message that acknowledges it, so they get a status. */
+    public void completeTimestamp(long timestamp) {
+        completedTimestamp = timestamp;
+        links.values().forEach(link -> sendStatus(link, link.getReplicasAtOrAfter(timestamp), false, null));
+        while (getRetainedBytes() > retentionBytes) {
+            NeighborLink largest =
+                    Collections.max(links.values(), Comparator.comparingLong(NeighborLink::getRetainedBytes));
+            if (!largest.discardOldestTimestamp(timestamp)) {
+                break;
+            }
+        }
+    }
+
+    public long getRetainedBytes() {
+        long sizeBytes = 0;
+        for (NeighborLink link : links.values()) {
+            sizeBytes += link.getRetainedBytes();
+        }
+        return sizeBytes;
+    }
+
+    public void handleMessage(Address source, ExchangeMessage message) {
+        NeighborLink link = links.get(message.sourceGroup());
+        if (link == null) {
+            return;
+        }
+        link.handleAcknowledgment(source, message.completedTimestamp());
+        if (message.round().compareTo(lastFinishedRound) > 0) {
+            inbox.computeIfAbsent(message.round(), _ -> new TreeMap<>())
+                    .putIfAbsent(message.sourceGroup(), message.parcels());
+            finishRoundIfComplete();
+        }
+    }
+
+    public void handleStatus(Address source, ExchangeStatus status) {
+        NeighborLink link = links.get(status.sourceGroup());
+        if (link != null && link.getReplicas().contains(source)) {
+            link.handleStatus(source, status);
+            if (status.isReplyRequested()) {
+                sendStatus(link, List.of(source), false, null);
+            }
+        }
+    }
+
+    /**
+     * Asks again for the messages of a round that is overdue, and otherwise tells the neighbors of an idle replica
+     * where it is. Returns false if messages that this replica needs are no longer retained.
+     */
+    public boolean repair() {
+        links.values().forEach(NeighborLink::sendAndTrim);
+        idleTickCount++;
+        int probeTickCount = PROBE_INTERVAL_TICKS * Math.min(2, grid.getHopCount());
+        boolean isProbeDue = idleTickCount % probeTickCount == 0;
+        boolean isOverdue = transfer != null && idleTickCount == 2 * grid.getHopCount();
+        for (NeighborLink link : getAwaitedLinks()) {
+            if (idleTickCount > probeTickCount && link.hasDiscardedMessagesAfter(completedTimestamp)) {
+                return false;
+            }
+            if (isOverdue || isProbeDue) {
+                sendStatus(link, link.getReplicas(), true, transfer == null ? null : transfer.round);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the links that the current round waits for, or all links while nothing has been received. */
+    private Collection<NeighborLink> getAwaitedLinks() {
+        if (transfer == null) {
+            return lastFinishedRound.index() == Integer.MAX_VALUE ? links.values() : List.of();
+        }
+        Set<Integer> received = inbox.getOrDefault(transfer.round, Map.of()).keySet();
+        return Sets.difference(getNeighbors(transfer.round), received).stream()
+                .map(this::getLink)
+                .toList();
+    }
+
+    private void startRound(Round round, List<Parcel> parcels, Consumer<List<Parcel>> receiver) {
+        int hop = round.index() % grid.getHopCount();
+        Map<Integer, List<Parcel>> parcelsByGroup = new HashMap<>();
+        for (Parcel parcel : parcels) {
+            int stride = grid.getStride(hop, parcel.remainingDistance());
+            parcelsByGroup
+                    .computeIfAbsent(grid.getGroupAt(groupIndex, stride), _ -> new ArrayList<>())
+                    .add(new Parcel(parcel.destinationShard(), parcel.remainingDistance() - stride, parcel.payload()));
+        }
+        for (int neighbor : getNeighbors(round)) {
+            List<Parcel> outgoing = parcelsByGroup.getOrDefault(neighbor, List.of());
+            ExchangeMessage message = new ExchangeMessage(generation, groupIndex, completedTimestamp, round, outgoing);
+            getLink(neighbor).queueMessage(round, Messenger.encode(ExchangeMessage.TYPE, message));
+        }
+        transfer = new Transfer(round, parcelsByGroup.getOrDefault(groupIndex, List.of()), receiver);
+        idleTickCount = 0;
+        finishRoundIfComplete();
+    }
+
+    private void finishRoundIfComplete() {
+        Transfer current = transfer;
+        if (current == null) {
+            return;
+        }
+        Round round = current.round;
+        Map<Integer, List<Parcel>> received = inbox.getOrDefault(round, Map.of());
+        if (received.size() < getNeighbors(round).size()) {
+            return;
+        }
+        List<Parcel> parcels = new ArrayList<>(current.localParcels);
+        received.values().forEach(parcels::addAll);
+        inbox.remove(round);
+        lastFinishedRound = round;
+        transfer = null;
+        if ((round.index() + 1) % grid.getHopCount() == 0) {
+            current.receiver.accept(parcels);
+        } else {
+            startRound(new Round(round.timestamp(), round.index() + 1), combineParcels(parcels), current.receiver);
+        }
+    }
+
+    /** Merges the parcels that share the rest of their route, so partial aggregates shrink at each relay. */
+    private List<Parcel> combineParcels(List<Parcel> parcels) {
+        Map<Route, List<byte[]>> payloadsByRoute = new LinkedHashMap<>();
+        for (Parcel parcel : parcels) {
+            payloadsByRoute
+                    .computeIfAbsent(
+                            new Route(parcel.destinationShard(), parcel.remainingDistance()), _ -> new ArrayList<>())
+                    .add(parcel.payload());
+        }
+        List<Parcel> combined = new ArrayList<>();
+        payloadsByRoute.forEach((route, payloads) ->
+                combined.add(new Parcel(route.destinationShard, route.remainingDistance, combiner.combine(payloads))));
+        return combined;
+    }
+
+    private void sendStatus(
+            NeighborLink link, Collection<Address> replicas, boolean isReplyRequested, @Nullable Round missingRound) {
+        if (!replicas.isEmpty()) {
+            long retainedAfter = link.getRetainedAfterTimestamp();
+            messenger.multicast(
+                    replicas,
+                    ExchangeStatus.TYPE,
+                    new ExchangeStatus(
+                            generation, groupIndex, completedTimestamp, retainedAfter, isReplyRequested, missingRound));
+        }
+    }
+
+    private Set<Integer> getNeighbors(Round round) {
+        return neighborsByHop.get(round.index() % grid.getHopCount());
+    }
+
+    private NeighborLink getLink(int neighbor) {
+        return requireNonNull(links.get(neighbor));
+    }
+}

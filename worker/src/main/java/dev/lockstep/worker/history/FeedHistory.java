@@ -1,0 +1,244 @@
+package dev.lockstep.worker.history;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.transport.Clock;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.worker.storage.BlobAccess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's feed history: the recent timestamps in memory, and sealed chunks in memory or in the blob store.
+ *
+ * <p>The replica that writes checkpoints uploads each chunk as it is sealed. The other keeps its chunks in memory, as
+ * far as its budget allows, until a checkpoint lists the same timestamps. After a change of the group count, a group
+ * also serves the chunks of some former groups, which cover the same timestamps for other shards.
+ *
+ * <p>Retention is measured in service time, which advances only as fast as both the timestamps and the local clock do,
+ * and by a bounded amount for each timestamp. An outage therefore does not count.
+ */
+public final class FeedHistory {
+    private static final long CHUNK_BYTES = 4 << 20;
+    private static final long MAX_SERVICE_MILLIS_PER_TIMESTAMP = 1_000;
+
+    private record UploadWaiter(long timestamp, Runnable listener) {}
+
+    private final Clock clock;
+    private final BlobAccess blobs;
+    private final long budgetBytes;
+    private final Runnable uploadListener;
+    private final List<HistoryChunk> chunks = new ArrayList<>();
+    private final List<CompletedTimestamp> openTimestamps = new ArrayList<>();
+    private RetentionPolicy policy = RetentionPolicy.of(Catalog.EMPTY, List.of());
+    private long startTimestamp;
+    private long completedTimestamp;
+    private long serviceMillis;
+    private long lastAppendMillis;
+    private long openBytes;
+    private long openDurationMillis;
+    private long unsavedBytes;
+    private boolean isWriter;
+    private boolean isUploading;
+    private @Nullable UploadWaiter waiter;
+
+    /** Keeps about {@code budgetBytes} of unsaved chunks, and runs {@code uploadListener} after each upload. */
+    public FeedHistory(Clock clock, BlobAccess blobs, long budgetBytes, Runnable uploadListener) {
+        this.clock = clock;
+        this.blobs = blobs;
+        this.budgetBytes = budgetBytes;
+        this.uploadListener = uploadListener;
+        this.lastAppendMillis = clock.getMonotonicMillis();
+    }
+
+    public void setPolicy(RetentionPolicy newPolicy) {
+        policy = newPolicy;
+    }
+
+    public void setWriter(boolean writesCheckpoints) {
+        isWriter = writesCheckpoints;
+        uploadNextSection();
+    }
+
+    public long getUnsavedBytes() {
+        return unsavedBytes;
+    }
+
+    /** Returns whether uploads have fallen so far behind that no further timestamp may be computed. */
+    public boolean isFull() {
+        return unsavedBytes > 2 * budgetBytes;
+    }
+
+    /** Adds the next timestamp, which has the deltas of all views. */
+    public void append(CompletedTimestamp output) {
+        long nowMillis = clock.getMonotonicMillis();
+        long elapsedMillis = Math.min(
+                MAX_SERVICE_MILLIS_PER_TIMESTAMP,
+                Math.min(output.timestamp() - output.previousTimestamp(), nowMillis - lastAppendMillis));
+        // Time that a timestamp did not use is carried over, as steps do not finish at even intervals.
+        lastAppendMillis = Math.max(lastAppendMillis + elapsedMillis, nowMillis - MAX_SERVICE_MILLIS_PER_TIMESTAMP);
+        serviceMillis += elapsedMillis;
+        openDurationMillis += elapsedMillis;
+        openTimestamps.add(output);
+        openBytes += output.getSizeBytes();
+        completedTimestamp = output.timestamp();
+        if (openBytes >= CHUNK_BYTES) {
+            sealChunk();
+        }
+    }
+
+    /** Ends the open chunk. Every replica does so at each checkpoint, so that no chunk spans one. */
+    public void sealChunk() {
+        if (!openTimestamps.isEmpty()) {
+            chunks.add(HistoryChunk.seal(openTimestamps, openDurationMillis, serviceMillis, policy));
+            openTimestamps.clear();
+            openBytes = 0;
+            openDurationMillis = 0;
+            uploadNextSection();
+        }
+    }
+
+    /** Uploads the sealed chunks and then lists them, without what has expired. Supersedes any earlier call. */
+    public void saveManifest(Consumer<HistoryManifest> receiver) {
+        long timestamp = completedTimestamp;
+        long checkpointServiceMillis = serviceMillis;
+        waiter = new UploadWaiter(timestamp, () -> receiver.accept(describeChunks(timestamp, checkpointServiceMillis)));
+        uploadNextSection();
+    }
+
+    /** Replaces the history up to {@code timestamp} by that of a complete checkpoint. */
+    public void adoptCheckpoint(long timestamp, List<HistoryManifest> manifests) {
+        long checkpointServiceMillis = chunks.stream()
+                .filter(chunk -> chunk.throughTimestamp() == timestamp)
+                .mapToLong(HistoryChunk::endServiceMillis)
+                .findFirst()
+                .orElse(serviceMillis);
+        chunks.removeIf(chunk -> chunk.throughTimestamp() <= timestamp);
+        for (HistoryManifest manifest : manifests) {
+            startTimestamp = Math.max(startTimestamp, manifest.startTimestamp());
+            manifest.chunks().forEach(chunk -> chunks.add(HistoryChunk.restore(chunk, checkpointServiceMillis)));
+        }
+        chunks.sort(Comparator.comparingLong(HistoryChunk::throughTimestamp));
+        completedTimestamp = Math.max(completedTimestamp, timestamp);
+        uploadNextSection();
+    }
+
+    /** Reads about {@code maxBytes} after {@code cursor}. Throws UNAVAILABLE if this replica has nothing after it. */
+    public CompletableFuture<HistoryPage> read(ViewSet views, long cursor, long maxBytes) {
+        if (cursor >= completedTimestamp) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "cursor=%d is not below completedTimestamp=%d", cursor, completedTimestamp);
+        }
+        checkRetention(views, cursor);
+        return extendPage(new HistoryPage(cursor, List.of()), views, maxBytes);
+    }
+
+    static LockstepException createExpiredError(long cursor) {
+        return LockstepException.format(
+                ErrorCode.CURSOR_EXPIRED, "cursor=%d is older than the retained feed history", cursor);
+    }
+
+    private void checkRetention(ViewSet views, long cursor) {
+        HistoryChunk first = Iterables.getFirst(findChunksAfter(cursor), null);
+        if (first != null) {
+            long ageMillis = first.getCursorAgeMillis(cursor, serviceMillis);
+            if (!Arrays.stream(views.ids()).allMatch(viewId -> policy.isRetained(viewId, cursor + 1, ageMillis))) {
+                throw createExpiredError(cursor);
+            }
+        }
+    }
+
+    private CompletableFuture<HistoryPage> extendPage(HistoryPage page, ViewSet views, long maxBytes) {
+        long cursor = page.throughTimestamp();
+        if (cursor >= completedTimestamp || (!page.timestamps().isEmpty() && page.getSizeBytes() >= maxBytes)) {
+            return CompletableFuture.completedFuture(page.truncate(maxBytes));
+        }
+        if (cursor < startTimestamp) {
+            throw createExpiredError(cursor);
+        }
+        List<CompletableFuture<HistoryPage>> reads = findChunksAfter(cursor).stream()
+                .map(chunk -> chunk.read(blobs, views, cursor))
+                .toList();
+        if (reads.isEmpty()) {
+            return extendPage(page.append(readOpenChunk(views, cursor)), views, maxBytes);
+        }
+        return Futures.collectAll(reads)
+                .thenCompose(pages -> extendPage(page.append(HistoryPage.merge(pages)), views, maxBytes));
+    }
+
+    /** Returns the first chunk that ends after {@code cursor}, and those of other shards that overlap it. */
+    private List<HistoryChunk> findChunksAfter(long cursor) {
+        List<HistoryChunk> found = new ArrayList<>();
+        for (HistoryChunk chunk : chunks) {
+            if (chunk.throughTimestamp() > cursor
+                    && (found.isEmpty()
+                            || chunk.afterTimestamp() < found.getFirst().throughTimestamp())) {
+                found.add(chunk);
+            }
+        }
+        return found;
+    }
+
+    private HistoryPage readOpenChunk(ViewSet views, long cursor) {
+        return new HistoryPage(
+                completedTimestamp,
+                openTimestamps.stream()
+                        .filter(entry -> entry.timestamp() > cursor)
+                        .map(entry -> entry.selectViews(views))
+                        .toList());
+    }
+
+    private HistoryManifest describeChunks(long timestamp, long checkpointServiceMillis) {
+        long manifestStart = startTimestamp;
+        List<HistoryManifest.Chunk> stored = new ArrayList<>();
+        for (HistoryChunk chunk : Iterables.filter(chunks, candidate -> candidate.throughTimestamp() <= timestamp)) {
+            HistoryManifest.Chunk description = chunk.describe(checkpointServiceMillis, policy);
+            if (stored.isEmpty()
+                    && description.sections().stream()
+                            .allMatch(section -> section.blobs().isEmpty())) {
+                manifestStart = Math.max(manifestStart, chunk.throughTimestamp());
+            } else {
+                stored.add(description);
+            }
+        }
+        return new HistoryManifest(manifestStart, stored);
+    }
+
+    /** Uploads the oldest unsaved section if one is due, and notifies the waiter once its chunks are saved. */
+    private void uploadNextSection() {
+        HistorySection oldest = null;
+        long oldestTimestamp = Long.MAX_VALUE;
+        unsavedBytes = 0;
+        for (HistoryChunk chunk : chunks.reversed()) {
+            for (HistorySection section : chunk.sections()) {
+                if (section.getUnsavedBytes() > 0) {
+                    unsavedBytes += section.getUnsavedBytes();
+                    oldest = section;
+                    oldestTimestamp = chunk.throughTimestamp();
+                }
+            }
+        }
+        UploadWaiter current = waiter;
+        if (current != null && current.timestamp < oldestTimestamp) {
+            waiter = null;
+            current.listener.run();
+        }
+        if (oldest != null && !isUploading && (isWriter || waiter != null || unsavedBytes > budgetBytes)) {
+            isUploading = true;
+            oldest.upload(blobs, () -> {
+                isUploading = false;
+                uploadNextSection();
+                uploadListener.run();
+            });
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.lockstep.worker.history;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.worker.history.SectionCodec.Block;
+import dev.lockstep.worker.history.SectionCodec.Header;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.worker.storage.BlobAccess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/**
+ * A sealed run of timestamps; see {@link HistoryManifest.Chunk}.
+ *
+ * @param endServiceMillis the replica's service time at the end of the chunk
+ */
+record HistoryChunk(
+        long afterTimestamp,
+        long throughTimestamp,
+        long durationMillis,
+        long endServiceMillis,
+        int viewIdLimit,
+        List<HistorySection> sections) {
+    /** Blocks with no more than this between them are fetched by one read. */
+    private static final int MAX_READ_GAP_BYTES = 128 << 10;
+
+    static HistoryChunk seal(
+            List<CompletedTimestamp> timestamps, long durationMillis, long endServiceMillis, RetentionPolicy policy) {
+        List<ViewSet> separateSets = policy.getSeparateViewSets();
+        List<HistorySection> sections = new ArrayList<>();
+        separateSets.forEach(
+                views -> sections.add(new HistorySection(views, SectionCodec.encode(timestamps, views::contains))));
+        IntPredicate isOther =
+                viewId -> separateSets.isEmpty() || separateSets.stream().noneMatch(views -> views.contains(viewId));
+        sections.add(new HistorySection(ViewSet.EMPTY, SectionCodec.encode(timestamps, isOther)));
+        return new HistoryChunk(
+                timestamps.getFirst().previousTimestamp(),
+                timestamps.getLast().timestamp(),
+                durationMillis,
+                endServiceMillis,
+                policy.viewIdLimit(),
+                sections);
+    }
+
+    /** Restores a chunk of a checkpoint that was taken at {@code serviceMillis}. */
+    static HistoryChunk restore(HistoryManifest.Chunk stored, long serviceMillis) {
+        return new HistoryChunk(
+                stored.afterTimestamp(),
+                stored.throughTimestamp(),
+                stored.durationMillis(),
+                serviceMillis - stored.ageMillis(),
+                stored.viewIdLimit(),
+                stored.sections().stream().map(HistorySection::new).toList());
+    }
+
+    /** Describes this chunk for a checkpoint at {@code serviceMillis}, without the sections that have expired. */
+    HistoryManifest.Chunk describe(long serviceMillis, RetentionPolicy policy) {
+        long ageMillis = serviceMillis - endServiceMillis;
+        Set<HistorySection> needed = new HashSet<>();
+        if (ageMillis <= RetentionPolicy.DEFAULT_RETENTION_MILLIS) {
+            needed.add(sections.getLast());
+        }
+        for (int viewId : policy.retentionMillisByView().keySet()) {
+            if (viewId < viewIdLimit && policy.isRetained(viewId, throughTimestamp, ageMillis)) {
+                needed.add(getSection(viewId));
+            }
+        }
+        List<HistoryManifest.Section> stored = sections.stream()
+                .map(section -> section.describe(needed.contains(section)))
+                .toList();
+        return new HistoryManifest.Chunk(
+                afterTimestamp, throughTimestamp, durationMillis, ageMillis, viewIdLimit, stored);
+    }
+
+    /** Returns a lower bound on the age of the first timestamp after {@code cursor}, whatever outages the chunk spans. */
+    long getCursorAgeMillis(long cursor, long serviceMillis) {
+        return serviceMillis - endServiceMillis + Math.max(0, durationMillis - Math.max(0, cursor - afterTimestamp));
+    }
+
+    /** Reads the timestamps after {@code cursor}, or throws CURSOR_EXPIRED if a view's section is gone. */
+    CompletableFuture<HistoryPage> read(BlobAccess access, ViewSet views, long cursor) {
+        Set<HistorySection> needed = new LinkedHashSet<>();
+        Arrays.stream(views.ids()).filter(id -> id < viewIdLimit).forEach(id -> needed.add(getSection(id)));
+        if (needed.isEmpty()) {
+            needed.add(Iterables.find(sections, section -> !section.isExpired(), sections.getLast()));
+        }
+        if (needed.stream().anyMatch(HistorySection::isExpired)) {
+            throw FeedHistory.createExpiredError(cursor);
+        }
+        List<CompletableFuture<List<CompletedTimestamp>>> reads = needed.stream()
+                .map(section -> section.readHeader(access)
+                        .thenCompose(
+                                reader -> readBlocks(access, section, SectionCodec.decodeHeader(reader, views), views)))
+                .toList();
+        return Futures.collectAll(reads).thenApply(results -> joinSections(results, cursor));
+    }
+
+    private HistorySection getSection(int viewId) {
+        for (HistorySection section : sections) {
+            if (section.getViews().contains(viewId)) {
+                return section;
+            }
+        }
+        return sections.getLast();
+    }
+
+    /** Every section repeats the errors, so only deltas are taken from those after the first. */
+    private HistoryPage joinSections(List<List<CompletedTimestamp>> results, long cursor) {
+        List<CompletedTimestamp> timestamps = results.getFirst();
+        for (List<CompletedTimestamp> other : results.subList(1, results.size())) {
+            for (int index = 0; index < other.size(); index++) {
+                timestamps.get(index).deltas().addAll(other.get(index).deltas());
+            }
+        }
+        return new HistoryPage(
+                throughTimestamp,
+                timestamps.stream().filter(entry -> entry.timestamp() > cursor).toList());
+    }
+
+    private static CompletableFuture<List<CompletedTimestamp>> readBlocks(
+            BlobAccess access, HistorySection section, Header header, ViewSet views) {
+        List<CompletableFuture<Void>> reads = new ArrayList<>();
+        for (List<Block> run : findRuns(header.blocks(), views)) {
+            int start = run.getFirst().offset();
+            int length = run.getLast().offset() + run.getLast().length() - start;
+            reads.add(section.readRange(access, start, length).thenAccept(reader -> {
+                for (Block block : run) {
+                    int offset = reader.getPosition() + block.offset() - start;
+                    SectionCodec.decodeBlock(
+                            new ByteReader(reader.getArray(), offset, block.length()), header.timestamps());
+                }
+            }));
+        }
+        return Futures.collectAll(reads).thenApply(_ -> header.timestamps());
+    }
+
+    private static List<List<Block>> findRuns(List<Block> blocks, ViewSet views) {
+        List<List<Block>> runs = new ArrayList<>();
+        int end = 0;
+        for (Block block : blocks) {
+            if (views.contains(block.viewId())) {
+                if (runs.isEmpty() || block.offset() - end > MAX_READ_GAP_BYTES) {
+                    runs.add(new ArrayList<>());
+                }
+                runs.getLast().add(block);
+                end = block.offset() + block.length();
+            }
+        }
+        return runs;
+    }
+}

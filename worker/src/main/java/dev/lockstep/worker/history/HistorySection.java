@@ -1,0 +1,95 @@
+package dev.lockstep.worker.history;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.worker.history.SectionCodec.EncodedSection;
+import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.worker.storage.BlobAccess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of one {@link SectionCodec section}: in memory until they are uploaded, and in the blob store afterward. */
+final class HistorySection {
+    private static final int BLOB_BYTES = 8 << 20;
+
+    private final ViewSet views;
+    private final int headerBytes;
+    private final List<BlobId> blobs;
+    private byte @Nullable [] bytes;
+
+    HistorySection(ViewSet views, EncodedSection encoded) {
+        this.views = views;
+        this.headerBytes = encoded.headerBytes();
+        this.blobs = new ArrayList<>();
+        this.bytes = encoded.bytes();
+    }
+
+    HistorySection(HistoryManifest.Section stored) {
+        this.views = stored.views();
+        this.headerBytes = stored.headerBytes();
+        this.blobs = stored.blobs();
+    }
+
+    ViewSet getViews() {
+        return views;
+    }
+
+    boolean isExpired() {
+        return bytes == null && blobs.isEmpty();
+    }
+
+    long getUnsavedBytes() {
+        return bytes == null ? 0 : bytes.length;
+    }
+
+    /** Describes an uploaded section, as expired unless {@code isNeeded}. */
+    HistoryManifest.Section describe(boolean isNeeded) {
+        checkState(bytes == null, "the section has not been uploaded");
+        return new HistoryManifest.Section(views, headerBytes, isNeeded ? blobs : List.of());
+    }
+
+    /** Uploads one blob after the other, frees the memory and runs {@code listener}. Call it once. */
+    void upload(BlobAccess access, Runnable listener) {
+        byte[] source = requireNonNull(bytes);
+        long offset = (long) blobs.size() * BLOB_BYTES;
+        if (offset >= source.length) {
+            bytes = null;
+            listener.run();
+            return;
+        }
+        int end = (int) Math.min(source.length, offset + BLOB_BYTES);
+        access.writeUntilDone(
+                source.length <= BLOB_BYTES ? source : Arrays.copyOfRange(source, (int) offset, end), blob -> {
+                    blobs.add(blob);
+                    upload(access, listener);
+                });
+    }
+
+    CompletableFuture<ByteReader> readHeader(BlobAccess access) {
+        return readRange(access, 0, headerBytes);
+    }
+
+    CompletableFuture<ByteReader> readRange(BlobAccess access, int offset, int length) {
+        if (bytes != null) {
+            return CompletableFuture.completedFuture(new ByteReader(bytes, offset, length));
+        }
+        List<CompletableFuture<byte[]>> pieces = new ArrayList<>();
+        for (int start = offset; start < offset + length; ) {
+            int pieceLength = Math.min(offset + length - start, BLOB_BYTES - start % BLOB_BYTES);
+            pieces.add(access.read(new BlobSlice(blobs.get(start / BLOB_BYTES), start % BLOB_BYTES, pieceLength)));
+            start += pieceLength;
+        }
+        return Futures.collectAll(pieces)
+                .thenApply(arrays -> new ByteReader(
+                        arrays.size() == 1 ? arrays.getFirst() : Bytes.concat(arrays.toArray(byte[][]::new))));
+    }
+}

@@ -1,0 +1,164 @@
+package dev.lockstep.worker.input;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.topology.GroupTree;
+import dev.lockstep.worker.topology.Layout;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the timestamp records to one replica in order and without gaps.
+ *
+ * <p>New records are pushed: by the sequencer leader to the roots of the {@link GroupTree}, and by each replica to its
+ * children. Records that were lost, or that precede the replica's start, are fetched from the sequencers.
+ */
+public final class RecordStream implements AutoCloseable {
+    private static final int MAX_BUFFERED_COUNT = 4_096;
+    private static final int FETCH_COUNT = 512;
+    private static final long ROOT_SILENCE_MILLIS = 500;
+
+    /** Longer than for a root, as every worker would otherwise poll the leader during a stall. */
+    private static final long CHILD_SILENCE_MILLIS = 3_000;
+
+    private final Messenger messenger;
+    private final Environment environment;
+    private final SequencerClient sequencers;
+    private final long generation;
+    private final int groupIndex;
+    private final Runnable listener;
+    private final Cancellable subscription;
+    private final TreeMap<Long, TimestampRecord> recordsByPrevious = new TreeMap<>();
+    private List<Address> children;
+    private long deliveredTimestamp;
+    private long latestTimestamp;
+    private long nextFetchMillis;
+    private boolean isLatestKnown;
+    private boolean isFetching;
+    private boolean isTruncated;
+
+    /** Starts after {@code startTimestamp}, and runs {@code listener} whenever records have arrived. */
+    public RecordStream(
+            Messenger messenger,
+            SequencerClient sequencers,
+            Layout layout,
+            int groupIndex,
+            long startTimestamp,
+            Runnable listener) {
+        this.messenger = messenger;
+        this.environment = messenger.getEnvironment();
+        this.sequencers = sequencers;
+        this.generation = layout.generation();
+        this.groupIndex = groupIndex;
+        this.listener = listener;
+        this.children = GroupTree.getChildReplicas(layout, groupIndex);
+        this.deliveredTimestamp = startTimestamp;
+        this.latestTimestamp = startTimestamp;
+        this.nextFetchMillis = getNowMillis();
+        this.subscription = GroupTree.isRoot(groupIndex) ? sequencers.followRecords(this::handleRecord) : () -> {};
+    }
+
+    public void updateLayout(Layout layout) {
+        children = GroupTree.getChildReplicas(layout, groupIndex);
+    }
+
+    /** Returns the next record, or null if it has not arrived. */
+    public @Nullable TimestampRecord pollRecord() {
+        TimestampRecord record = recordsByPrevious.remove(deliveredTimestamp);
+        if (record != null) {
+            deliveredTimestamp = record.timestamp();
+        } else if (latestTimestamp > deliveredTimestamp) {
+            fetchRecords();
+        }
+        return record;
+    }
+
+    /** Returns by how much {@code timestamp} trails the newest record, or the maximum if that is unknown. */
+    public long getLagMillis(long timestamp) {
+        return isLatestKnown ? latestTimestamp - timestamp : Long.MAX_VALUE;
+    }
+
+    public void handleRecord(TimestampRecord record) {
+        if (record.timestamp() > latestTimestamp) {
+            forwardRecord(record);
+            isLatestKnown = true;
+            postponeFetch();
+        }
+        bufferRecord(record);
+        listener.run();
+    }
+
+    /** Fetches after a silence. Returns false if the log no longer has the next record. */
+    public boolean repair() {
+        if (getNowMillis() >= nextFetchMillis && !recordsByPrevious.containsKey(deliveredTimestamp)) {
+            fetchRecords();
+        }
+        return !isTruncated;
+    }
+
+    @Override
+    public void close() {
+        subscription.cancel();
+    }
+
+    private void forwardRecord(TimestampRecord record) {
+        if (!children.isEmpty()) {
+            messenger.multicast(children, RecordMessage.TYPE, new RecordMessage(generation, record));
+        }
+    }
+
+    private void bufferRecord(TimestampRecord record) {
+        latestTimestamp = Math.max(latestTimestamp, record.timestamp());
+        if (record.timestamp() > deliveredTimestamp) {
+            recordsByPrevious.put(record.previousTimestamp(), record);
+        }
+        if (recordsByPrevious.size() > MAX_BUFFERED_COUNT) {
+            recordsByPrevious.pollLastEntry();
+        }
+    }
+
+    private void fetchRecords() {
+        if (isFetching || isTruncated) {
+            return;
+        }
+        isFetching = true;
+        long afterTimestamp = deliveredTimestamp;
+        environment.whenComplete(
+                sequencers.fetchRecords(afterTimestamp, FETCH_COUNT), this::handleFetchedRecords, failure -> {
+                    isFetching = false;
+                    isTruncated = afterTimestamp == deliveredTimestamp
+                            && LockstepException.from(failure).getCode() == ErrorCode.TIMESTAMP_COMPACTED;
+                });
+    }
+
+    /** The newest record is forwarded, so that the children see a gap instead of waiting for their own timeout. */
+    private void handleFetchedRecords(List<TimestampRecord> records) {
+        isFetching = false;
+        postponeFetch();
+        if (records.isEmpty()) {
+            isLatestKnown = true;
+            return;
+        }
+        if (records.getLast().timestamp() > latestTimestamp) {
+            forwardRecord(records.getLast());
+            nextFetchMillis = getNowMillis();
+        }
+        records.forEach(this::bufferRecord);
+        listener.run();
+    }
+
+    private void postponeFetch() {
+        nextFetchMillis = getNowMillis() + (GroupTree.isRoot(groupIndex) ? ROOT_SILENCE_MILLIS : CHILD_SILENCE_MILLIS);
+    }
+
+    private long getNowMillis() {
+        return environment.getClock().getMonotonicMillis();
+    }
+}

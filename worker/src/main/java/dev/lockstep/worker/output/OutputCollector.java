@@ -1,0 +1,106 @@
+package dev.lockstep.worker.output;
+
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.topology.GroupRange;
+import dev.lockstep.worker.topology.Layout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles the outputs of several group ranges into complete timestamps, on a gateway or on a relay.
+ *
+ * <p>The first copy from each range is used, and the checksum of each later copy is compared with it. Timestamps are
+ * emitted in increasing order. Nothing is resent: a timestamp that is still incomplete when a later one completes is
+ * skipped, and the gateway reads it from the history. After a checksum mismatch nothing more is emitted.
+ */
+public final class OutputCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OutputCollector.class);
+    private static final int MAX_INCOMPLETE_COUNT = 64;
+    private static final int MAX_COMPARED_COUNT = 256;
+
+    private final Messenger messenger;
+    private final List<GroupRange> remoteRanges;
+    private final int partCount;
+    private final Consumer<CompletedTimestamp> receiver;
+    private final Runnable divergenceListener;
+    private final TreeMap<Long, Map<Integer, CompletedTimestamp>> incompleteParts = new TreeMap<>();
+    private final TreeMap<Long, Map<Integer, Long>> checksums = new TreeMap<>();
+    private long emittedTimestamp;
+    private boolean hasDiverged;
+
+    /**
+     * Collects {@code remoteRanges} and, if {@code hasLocalPart}, one more part that the owner passes in itself.
+     *
+     * @param divergenceListener runs at a mismatch and at each renewal after it
+     */
+    public OutputCollector(
+            Messenger messenger,
+            List<GroupRange> remoteRanges,
+            boolean hasLocalPart,
+            Consumer<CompletedTimestamp> receiver,
+            Runnable divergenceListener) {
+        this.messenger = messenger;
+        this.remoteRanges = remoteRanges;
+        this.partCount = remoteRanges.size() + (hasLocalPart ? 1 : 0);
+        this.receiver = receiver;
+        this.divergenceListener = divergenceListener;
+    }
+
+    /** Sends {@code subscription} to every replica of each remote range's head. */
+    public void renewSubscription(Layout layout, Subscription subscription) {
+        emittedTimestamp = Math.max(emittedTimestamp, subscription.afterTimestamp());
+        for (GroupRange range : remoteRanges) {
+            messenger.multicast(layout.getReplicas(range.head()), Subscription.TYPE, subscription.withRange(range));
+        }
+        if (hasDiverged) {
+            divergenceListener.run();
+        }
+    }
+
+    public void acceptPart(int headGroup, CompletedTimestamp part) {
+        compareChecksum(headGroup, part);
+        if (hasDiverged || part.timestamp() <= emittedTimestamp) {
+            return;
+        }
+        Map<Integer, CompletedTimestamp> parts =
+                incompleteParts.computeIfAbsent(part.timestamp(), _ -> new TreeMap<>());
+        parts.putIfAbsent(headGroup, part);
+        if (parts.size() == partCount) {
+            emittedTimestamp = part.timestamp();
+            incompleteParts.headMap(emittedTimestamp, true).clear();
+            receiver.accept(partCount == 1 ? part : CompletedTimestamp.merge(List.copyOf(parts.values())));
+        } else if (incompleteParts.size() > MAX_INCOMPLETE_COUNT) {
+            incompleteParts.pollFirstEntry();
+        }
+    }
+
+    private void compareChecksum(int headGroup, CompletedTimestamp part) {
+        Long expected = checksums
+                .computeIfAbsent(part.timestamp(), _ -> new HashMap<>())
+                .putIfAbsent(headGroup, part.checksum());
+        if (checksums.size() > MAX_COMPARED_COUNT) {
+            checksums.pollFirstEntry();
+        }
+        if (expected != null && expected != part.checksum() && !hasDiverged) {
+            LOGGER.error(
+                    "Replicas of group={} disagree at timestamp={}: checksums {} and {}. Publication stops until the"
+                            + " workers have replayed the log.",
+                    headGroup,
+                    part.timestamp(),
+                    expected,
+                    part.checksum());
+            messenger
+                    .getEnvironment()
+                    .getMetrics()
+                    .counter("lockstep.worker.divergences")
+                    .increment();
+            hasDiverged = true;
+            divergenceListener.run();
+        }
+    }
+}

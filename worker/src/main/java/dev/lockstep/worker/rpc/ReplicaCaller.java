@@ -1,0 +1,106 @@
+package dev.lockstep.worker.rpc;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hedged reads from a replica group: asks the next replica as soon as the last one fails or exceeds a delay.
+ *
+ * <p>A replica that was overtaken is asked last for a while, so a paused one costs the delay only once.
+ */
+public final class ReplicaCaller {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final long PENALTY_MILLIS = 1_000;
+
+    private final Messenger messenger;
+    private final Environment environment;
+    private final Map<Address, Long> penaltyExpiryMillis = new HashMap<>();
+
+    public ReplicaCaller(Messenger messenger) {
+        this.messenger = messenger;
+        this.environment = messenger.getEnvironment();
+    }
+
+    /** Returns the first answer. The failure is a {@link LockstepException}, retryable unless a replica says otherwise. */
+    public <Q, R> CompletableFuture<R> call(
+            List<Address> replicas, RpcType<Q, R> type, Q request, Duration hedgeDelay) {
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        penaltyExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
+        List<Address> order = new ArrayList<>(replicas);
+        Collections.rotate(order, environment.getRandom().nextInt(order.size()));
+        order.sort(Comparator.comparing(penaltyExpiryMillis::containsKey));
+        return new HedgedCall<>(order, type, request, hedgeDelay).askNextReplica();
+    }
+
+    private final class HedgedCall<Q, R> {
+        private final List<Address> order;
+        private final RpcType<Q, R> type;
+        private final Q request;
+        private final Cancellable timer;
+        private final CompletableFuture<R> result = new CompletableFuture<>();
+        private int askedCount;
+        private int failureCount;
+        private @Nullable LockstepException refusal;
+
+        HedgedCall(List<Address> order, RpcType<Q, R> type, Q request, Duration hedgeDelay) {
+            this.order = order;
+            this.type = type;
+            this.request = request;
+            this.timer = environment.getScheduler().scheduleRepeating(hedgeDelay, this::askNextReplica);
+        }
+
+        CompletableFuture<R> askNextReplica() {
+            if (askedCount == order.size()) {
+                timer.cancel();
+            } else {
+                int index = askedCount++;
+                environment.whenComplete(
+                        messenger.call(order.get(index), type, request, TIMEOUT),
+                        response -> handleResponse(index, response),
+                        this::handleFailure);
+            }
+            return result;
+        }
+
+        private void handleResponse(int index, R response) {
+            timer.cancel();
+            if (!result.isDone()) {
+                long expiryMillis = environment.getClock().getMonotonicMillis() + PENALTY_MILLIS;
+                order.subList(0, index).forEach(replica -> penaltyExpiryMillis.put(replica, expiryMillis));
+                result.complete(response);
+            }
+        }
+
+        /** A replica that has just restored lacks older versions, which its peer may still have. */
+        private void handleFailure(Throwable cause) {
+            LockstepException failure = cause instanceof LockstepException known
+                    ? known
+                    : new LockstepException(
+                            ErrorCode.UNAVAILABLE, "no replica of group=%s answered".formatted(order), cause);
+            boolean isFinal = !failure.getCode().isRetryable() && failure.getCode() != ErrorCode.TIMESTAMP_COMPACTED;
+            if (refusal == null || !failure.getCode().isRetryable()) {
+                refusal = failure;
+            }
+            if (isFinal || ++failureCount == order.size()) {
+                timer.cancel();
+                result.completeExceptionally(refusal);
+            } else if (!result.isDone()) {
+                askNextReplica();
+            }
+        }
+    }
+}

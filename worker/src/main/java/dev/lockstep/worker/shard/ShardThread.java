@@ -1,0 +1,202 @@
+package dev.lockstep.worker.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.dataflow.ShardRestorer;
+import dev.lockstep.dataflow.StepInput;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.transport.Environment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that owns one {@link Shard}. Call it on the event loop, where its callbacks also run.
+ *
+ * <p>Steps have priority. Background tasks, which are reads and checkpoint slices, run between steps: without limit
+ * while no step waits, and otherwise for a fraction of the last step's duration, so that they never starve.
+ */
+public final class ShardThread {
+    private static final int BACKGROUND_SHARE_DIVISOR = 5;
+    private static final long MIN_BACKGROUND_NANOS = 500_000;
+
+    private final Environment environment;
+    private final Executor executor;
+    private final ShardConfiguration configuration;
+    private volatile boolean isStepWaiting;
+    private volatile boolean isClosed;
+
+    // Confined to the shard's thread.
+    private final Deque<Runnable> backgroundTasks = new ArrayDeque<>();
+    private @Nullable ShardRestorer restorer;
+    private @Nullable Shard shard;
+    private boolean isInStep;
+    private int stageCount;
+    private long stepStartNanos;
+    private long backgroundDeadlineNanos;
+
+    /** What a shard hands back after a stage: payloads by destination shard, and the output once the step has ended. */
+    public record StageResult(byte[][] outbox, @Nullable FinishedStep finishedStep) {}
+
+    /** A step's output, and the catalog that is active after it. */
+    public record FinishedStep(StepOutput output, Catalog catalog, boolean isBackfilling) {}
+
+    public ShardThread(Environment environment, Executor executor, ShardConfiguration configuration) {
+        this.environment = environment;
+        this.executor = executor;
+        this.configuration = configuration;
+    }
+
+    /** Starts loading a checkpoint, or an empty state if there is no manifest, and returns the parts to load. */
+    public void beginRestore(List<CheckpointManifest> manifests, Consumer<List<CheckpointManifest.Part>> receiver) {
+        submitTask(
+                () -> {
+                    restorer = manifests.isEmpty() ? null : new ShardRestorer(configuration, manifests);
+                    return restorer == null ? List.<CheckpointManifest.Part>of() : restorer.getParts();
+                },
+                receiver);
+    }
+
+    public void restorePart(byte[] bytes, Runnable listener) {
+        submitTask(
+                () -> {
+                    requireNonNull(restorer).acceptPart(bytes);
+                    return listener;
+                },
+                Runnable::run);
+    }
+
+    /** Creates the shard after the last part, and returns its active catalog. */
+    public void finishRestore(Consumer<Catalog> receiver) {
+        submitTask(
+                () -> {
+                    shard = restorer == null ? new Shard(configuration) : restorer.finish();
+                    restorer = null;
+                    return shard.getActiveCatalog();
+                },
+                receiver);
+    }
+
+    /** Begins a step and runs its stage 0. {@code input} is evaluated on the shard's thread. */
+    public void beginStep(Supplier<StepInput> input, Consumer<StageResult> receiver) {
+        isStepWaiting = true;
+        submitTask(
+                () -> {
+                    isStepWaiting = false;
+                    isInStep = true;
+                    stepStartNanos = environment.getClock().getNanos();
+                    stageCount = getShard().beginStep(input.get());
+                    return new StageResult(getShard().runStage(0, List.of()), null);
+                },
+                receiver);
+    }
+
+    /** Runs a stage after the first, and finishes the step if that stage is the last. */
+    public void runStage(int stage, List<byte[]> inbox, Consumer<StageResult> receiver) {
+        submitTask(
+                () -> {
+                    byte[][] outbox = getShard().runStage(stage, inbox);
+                    return new StageResult(outbox, stage == stageCount - 1 ? finishStep() : null);
+                },
+                receiver);
+    }
+
+    /** Runs {@code task} before any step that is begun later. No step may be in progress. */
+    public void runBeforeNextStep(Consumer<Shard> task) {
+        submitTask(
+                () -> {
+                    task.accept(getShard());
+                    return task;
+                },
+                _ -> {});
+    }
+
+    /** Runs {@code task} between steps. A {@link LockstepException} fails the future; after closing, it never completes. */
+    public <T> CompletableFuture<T> runInBackground(Function<Shard, T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            backgroundTasks.add(() -> {
+                try {
+                    T value = task.apply(getShard());
+                    runOnEventLoop(() -> result.complete(value));
+                } catch (LockstepException refusal) {
+                    runOnEventLoop(() -> result.completeExceptionally(refusal));
+                }
+            });
+            runBackgroundTasks();
+        });
+        return result;
+    }
+
+    /** Drops all pending work, queues freeing the state, and passes the thread to {@code receiver} for reuse. */
+    public void close(Consumer<Executor> receiver) {
+        isClosed = true;
+        executor.execute(this::freeState);
+        receiver.accept(executor);
+    }
+
+    /** Frees the state from the calling thread, which is safe only if the shard's thread has stopped. */
+    public void freeState() {
+        backgroundTasks.clear();
+        if (restorer != null) {
+            restorer.close();
+            restorer = null;
+        }
+        if (shard != null) {
+            shard.close();
+            shard = null;
+        }
+    }
+
+    private FinishedStep finishStep() {
+        StepOutput output = getShard().finishStep();
+        long nowNanos = environment.getClock().getNanos();
+        backgroundDeadlineNanos =
+                nowNanos + Math.max(MIN_BACKGROUND_NANOS, (nowNanos - stepStartNanos) / BACKGROUND_SHARE_DIVISOR);
+        isInStep = false;
+        return new FinishedStep(
+                output, getShard().getActiveCatalog(), getShard().isBackfilling());
+    }
+
+    private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
+        executor.execute(() -> {
+            if (!isClosed) {
+                T value = task.get();
+                runOnEventLoop(() -> receiver.accept(value));
+                runBackgroundTasks();
+            }
+        });
+    }
+
+    private void runBackgroundTasks() {
+        while (!backgroundTasks.isEmpty()
+                && !isInStep
+                && !isClosed
+                && (!isStepWaiting || environment.getClock().getNanos() < backgroundDeadlineNanos)) {
+            backgroundTasks.remove().run();
+        }
+    }
+
+    private void runOnEventLoop(Runnable callback) {
+        environment.getScheduler().execute(() -> {
+            if (!isClosed) {
+                callback.run();
+            }
+        });
+    }
+
+    private Shard getShard() {
+        return requireNonNull(shard, "the shard has not been restored");
+    }
+}

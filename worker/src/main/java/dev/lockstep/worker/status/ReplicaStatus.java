@@ -1,0 +1,29 @@
+package dev.lockstep.worker.status;
+
+/**
+ * The progress of one worker in one generation.
+ *
+ * @param lagMillis the distance from the completed timestamp to the newest record that the replica has seen
+ * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
+ * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
+ * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
+ */
+public record ReplicaStatus(
+        long generation,
+        Phase phase,
+        long completedTimestamp,
+        long lagMillis,
+        long activeMicros,
+        long checkpointTimestamp,
+        boolean isWritingCheckpoint,
+        long catalogChangeTimestamp) {
+    /** A replica goes from restoring to running, and from either to stale. A stale replica is replaced by a new one. */
+    public enum Phase {
+        /** Loading a checkpoint. */
+        RESTORING,
+        /** Computing timestamps, possibly behind the others. */
+        RUNNING,
+        /** Stopped, because the input or the exchange messages after its completed timestamp are no longer retained. */
+        STALE
+    }
+}

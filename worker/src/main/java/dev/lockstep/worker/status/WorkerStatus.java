@@ -1,0 +1,30 @@
+package dev.lockstep.worker.status;
+
+import dev.lockstep.transport.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's heartbeat.
+ *
+ * @param isSpare whether the worker only replaces others, and never makes the cluster grow
+ * @param topologyVersion the newest topology that the worker follows
+ */
+public record WorkerStatus(
+        Address address,
+        String zone,
+        String machine,
+        int threadCount,
+        boolean isSpare,
+        long topologyVersion,
+        long stateBytes,
+        List<ReplicaStatus> replicas) {
+    public @Nullable ReplicaStatus findReplica(long generation) {
+        for (ReplicaStatus replica : replicas) {
+            if (replica.generation() == generation) {
+                return replica;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.lockstep.worker.storage;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica's access to the blob store. It retries until it is closed, and runs no callback after that. */
+public final class BlobAccess implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BlobAccess.class);
+    private static final long MIN_RETRY_DELAY_MILLIS = 20;
+    private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
+
+    private final Environment environment;
+    private final LogClient log;
+    private int failingReadCount;
+    private boolean isClosed;
+
+    public BlobAccess(Environment environment, LogClient log) {
+        this.environment = environment;
+        this.log = log;
+    }
+
+    /** Returns an access to the same store that is closed independently. */
+    public BlobAccess createSibling() {
+        return new BlobAccess(environment, log);
+    }
+
+    /** Returns whether a read has failed for several seconds, as it does if its blob has been deleted. */
+    public boolean hasFailingRead() {
+        return failingReadCount > 0;
+    }
+
+    /** Reads once, on the bulk lane. */
+    public CompletableFuture<byte[]> read(BlobSlice slice) {
+        return log.read(slice, Lane.BULK);
+    }
+
+    /** Reads a whole blob once, on the bulk lane. */
+    public CompletableFuture<byte[]> read(BlobId blob) {
+        return log.read(blob, Lane.BULK);
+    }
+
+    public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
+        new Retry<>(() -> log.read(slice, lane), receiver, true).startAttempt();
+    }
+
+    /** Reads a whole blob on the bulk lane. */
+    public void readUntilDone(BlobId blob, Consumer<byte[]> receiver) {
+        new Retry<>(() -> read(blob), receiver, true).startAttempt();
+    }
+
+    public void writeUntilDone(byte[] bytes, Consumer<BlobId> receiver) {
+        new Retry<>(() -> log.write(bytes, Lane.BULK), receiver, false).startAttempt();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    private final class Retry<T> {
+        private final Supplier<CompletableFuture<T>> operation;
+        private final Consumer<T> receiver;
+        private final boolean isRead;
+        private long delayMillis = MIN_RETRY_DELAY_MILLIS;
+
+        Retry(Supplier<CompletableFuture<T>> operation, Consumer<T> receiver, boolean isRead) {
+            this.operation = operation;
+            this.receiver = receiver;
+            this.isRead = isRead;
+        }
+
+        void startAttempt() {
+            if (!isClosed) {
+                environment.whenComplete(operation.get(), this::handleResult, this::handleFailure);
+            }
+        }
+
+        private void handleResult(T result) {
+            if (isRead && delayMillis == MAX_RETRY_DELAY_MILLIS) {
+                failingReadCount--;
+            }
+            if (!isClosed) {
+                receiver.accept(result);
+            }
+        }
+
+        private void handleFailure(Throwable failure) {
+            environment.getScheduler().schedule(Duration.ofMillis(delayMillis), this::startAttempt);
+            if (delayMillis < MAX_RETRY_DELAY_MILLIS && 2 * delayMillis >= MAX_RETRY_DELAY_MILLIS) {
+                LOGGER.warn("Retrying a blob operation that keeps failing: {}", failure.getMessage());
+                failingReadCount += isRead ? 1 : 0;
+            }
+            delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
+        }
+    }
+}
