@@ -3,22 +3,32 @@ package dev.lockstep.state;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records how a table differs from its last checkpoint mark, and lets a {@link TableCapture} copy a row before its
- * first change after the mark. Invariant: a dirty row is live, and no capture still needs it.
+ * first change after the mark. Invariant: no capture still needs a dirty row.
  */
 final class ChangeTracker {
+    private static final int WORD_SHIFT = 6;
+    private static final int MIN_PREFETCH_WORD_COUNT = 2048;
+
     private final RowStorage storage;
     private final ValuePool pool;
     private final int keyWidth;
-    private BitSet dirtyRows = new BitSet();
+
+    /** A bit for each row; a plain array, because every write tests it. */
+    private long[] dirtyWords = new long[0];
+
     private BitSet insertedRows = new BitSet();
 
     /** The keys, back to back, of the rows that existed at the mark and were removed. Their handles are retained. */
     private LongArrayList removedKeys = new LongArrayList(0);
+
+    /** False until the first mark, because the first capture is full anyway. */
+    private boolean isTracking;
 
     private boolean needsFullCapture = true;
     private @Nullable TableCapture capture;
@@ -30,18 +40,45 @@ final class ChangeTracker {
     }
 
     void markInserted(int row) {
-        dirtyRows.set(row);
-        insertedRows.set(row);
+        if (isTracking) {
+            if (row >>> WORD_SHIFT >= dirtyWords.length) {
+                dirtyWords = Arrays.copyOf(dirtyWords, 2 * dirtyWords.length);
+            }
+            dirtyWords[row >>> WORD_SHIFT] |= 1L << row;
+            insertedRows.set(row);
+        }
     }
 
     /** Must precede the write. */
     void markUpdated(int row) {
-        if (!dirtyRows.get(row)) {
-            dirtyRows.set(row);
-            if (capture != null) {
+        if (isTracking) {
+            long word = dirtyWords[row >>> WORD_SHIFT];
+            dirtyWords[row >>> WORD_SHIFT] = word | (1L << row);
+            if (capture != null && (word & (1L << row)) == 0) {
                 capture.preserveRow(row);
             }
         }
+    }
+
+    /** Loads the flags of a block of rows into the cache; a negative id is ignored. */
+    void prefetchFlags(int[] rows, int from, int to, ProbeBuffers buffers) {
+        long[] words = dirtyWords;
+        if (words.length < MIN_PREFETCH_WORD_COUNT) {
+            return;
+        }
+        long checksum = 0;
+        for (int index = from; index < to; index++) {
+            checksum += words[Math.max(0, rows[index] >> WORD_SHIFT)];
+        }
+        buffers.prefetchChecksum += checksum;
+        if (capture != null) {
+            buffers.prefetchChecksum += capture.prefetchFlags(rows, from, to);
+        }
+    }
+
+    /** Stops copying rows on write for a capture that is closed. */
+    void endCapture(TableCapture closedCapture) {
+        capture = capture == closedCapture ? null : capture;
     }
 
     void markRemoved(int row) {
@@ -57,7 +94,7 @@ final class ChangeTracker {
         BitSet rows = (BitSet) storage.getLiveRows().clone();
         LongArrayList keys = new LongArrayList(0);
         if (!capturesAll) {
-            rows.and(dirtyRows);
+            rows.and(BitSet.valueOf(dirtyWords));
             keys = removedKeys;
             removedKeys = new LongArrayList(0);
         }
@@ -70,10 +107,10 @@ final class ChangeTracker {
     void mark() {
         if (capture != null) {
             capture.close();
-            capture = null;
         }
         releaseRemovedKeys();
-        dirtyRows = new BitSet();
+        dirtyWords = new long[1 + (storage.getRowLimit() >>> WORD_SHIFT)];
+        isTracking = true;
         insertedRows = new BitSet();
         needsFullCapture = false;
     }

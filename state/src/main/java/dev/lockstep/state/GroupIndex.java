@@ -39,11 +39,7 @@ final class GroupIndex {
         for (int index = 0; index < count; index++) {
             hashes[index] = heads.hashRow(rows[index]);
         }
-        buffers.prefetchChecksum += heads.getSlots().prefetchSlots(hashes, count);
-        for (int index = 0; index < count; index++) {
-            buffers.groupHeads[index] = heads.getSlots().findFirst(hashes[index]);
-        }
-        buffers.prefetchChecksum += storage.prefetchRows(buffers.groupHeads, 0, count);
+        heads.prefetchBlock(hashes, buffers.groupHeads, 0, count);
         for (int index = 0; index < count; index++) {
             link(rows[index], hashes[index]);
         }
@@ -51,10 +47,9 @@ final class GroupIndex {
 
     /** Makes a new row the head of its group. */
     void link(int row, int hash) {
-        int head = heads.find(hash, heads.loadKey(row));
+        int head = heads.insertIfAbsent(hash, heads.loadKey(row), row);
         if (head < 0) {
             setLinks(row, -1, -1);
-            heads.getSlots().insert(hash, row);
         } else {
             setLinks(row, -(getSize(head) + 1), head);
             setLinks(head, row, getNext(head));

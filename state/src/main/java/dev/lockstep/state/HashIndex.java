@@ -17,6 +17,7 @@ final class HashIndex {
     private static final int MIN_SLOT_BITS = 3;
     private static final int MAX_SLOT_BITS = 18;
     private static final int MAX_DEPTH = 16;
+    private static final int WINDOW_SLOT_COUNT = 4;
     private static final int DEPTH_BITS = 5;
 
     private final Allocator allocator;
@@ -51,7 +52,7 @@ final class HashIndex {
         return ((long) partitionCount * Long.BYTES) << slotBits;
     }
 
-    /** Returns the first row stored under {@code hash}, or -1. */
+    /** Returns a row stored under {@code hash}, or -1. */
     int findFirst(int hash) {
         long entry = directory[getDirectoryIndex(hash)];
         long address = getAddress(entry);
@@ -74,22 +75,43 @@ final class HashIndex {
         }
     }
 
-    /** Loads the home slots of {@code hashes}; see {@link RowStorage#prefetchRows}. */
-    long prefetchSlots(int[] hashes, int count) {
-        long checksum = 0;
+    /**
+     * The batched form of {@link #findFirst}, into {@code rows[from..to)}, for an index that is not cached. It loads a
+     * window of slots from each home slot with the misses overlapped, and then searches the window without branches.
+     */
+    void findFirstAll(int[] hashes, int[] rows, int from, int to, ProbeBuffers buffers) {
+        int count = to - from;
+        long[] addresses = buffers.addresses;
+        int lastWindowSlot = (1 << slotBits) - WINDOW_SLOT_COUNT;
         for (int index = 0; index < count; index++) {
-            int hash = hashes[index];
-            long entry = directory[getDirectoryIndex(hash)];
-            checksum += Memory.getWord(getAddress(entry), getHomeSlot(hash, getDepth(entry)));
+            long entry = directory[getDirectoryIndex(hashes[index])];
+            int slot = Math.min(getHomeSlot(hashes[index], getDepth(entry)), lastWindowSlot);
+            addresses[index] = getAddress(entry) + (long) slot * Long.BYTES;
         }
-        return checksum;
+        buffers.prefetch(count, 0);
+        buffers.prefetch(count, (WINDOW_SLOT_COUNT - 1L) * Long.BYTES);
+        for (int index = 0; index < count; index++) {
+            rows[from + index] = searchWindow(addresses[index], hashes[index]);
+        }
     }
 
-    void insert(int hash, int row) {
+    /** Stores {@code row} unless a row under {@code hash} satisfies {@code predicate}; returns that row, or -1. */
+    int insertIfAbsent(int hash, int row, IntPredicate predicate) {
         while (partitions[getDirectoryIndex(hash)].remainingCapacity <= 0) {
             grow(hash);
         }
-        store(toContent(hash, row));
+        Partition partition = partitions[getDirectoryIndex(hash)];
+        for (int slot = getHomeSlot(hash, partition.depth); ; slot = getNextSlot(slot)) {
+            long content = Memory.getWord(partition.address, slot);
+            if (content == 0) {
+                Memory.putWord(partition.address, slot, toContent(hash, row));
+                partition.remainingCapacity--;
+                return -1;
+            }
+            if (getHash(content) == hash && predicate.test(getRow(content))) {
+                return getRow(content);
+            }
+        }
     }
 
     void replace(int hash, int oldRow, int newRow) {
@@ -141,6 +163,16 @@ final class HashIndex {
         Arrays.stream(partitions).distinct().forEach(partition -> allocator.free(partition.address));
         partitions = new Partition[0];
         directory = new long[0];
+    }
+
+    private int searchWindow(long address, int hash) {
+        long match = 0;
+        for (int slot = WINDOW_SLOT_COUNT - 1; slot >= 0; slot--) {
+            long content = Memory.getWord(address, slot);
+            long matchMask = (Integer.toUnsignedLong(getHash(content) ^ hash) - 1) >> (Long.SIZE - 1);
+            match ^= (match ^ content) & matchMask;
+        }
+        return match == 0 ? findFirst(hash) : getRow(match);
     }
 
     private int findSlot(Partition partition, int hash, int row) {
@@ -214,10 +246,10 @@ final class HashIndex {
 
     /**
      * Small indexes stay sparse, because a collision costs a mispredicted branch. Large partitions fill at the same
-     * rate, so their load limits differ, from 60% to 80%; otherwise all of them would split in one step.
+     * rate, so their load limits differ, from 55% to 75%; otherwise all of them would split in one step.
      */
     private int getCapacity(int prefix) {
-        double loadLimit = slotBits < MAX_SLOT_BITS ? 0.35 : 0.6 + 0.2 * (prefix * 0.618034 % 1);
+        double loadLimit = slotBits < MAX_SLOT_BITS ? 0.35 : 0.55 + 0.2 * (prefix * 0.618034 % 1);
         return (int) (loadLimit * (1 << slotBits));
     }
 

@@ -28,8 +28,9 @@ final class KeyIndex {
     private final ProbeBuffers buffers;
     private final int width;
     private final long seed;
-    private final long[] probeKey;
+    private final long[] keyBuffer;
     private final IntPredicate matchesProbeKey = this::hasProbeKey;
+    private long[] probeKey;
 
     /**
      * @param seed differs between tables, because copying one table into another in hash order would otherwise build
@@ -42,7 +43,8 @@ final class KeyIndex {
         this.buffers = store.getProbeBuffers();
         this.width = width;
         this.seed = seed;
-        this.probeKey = new long[width];
+        this.keyBuffer = new long[width];
+        this.probeKey = keyBuffer;
     }
 
     HashIndex getSlots() {
@@ -63,25 +65,42 @@ final class KeyIndex {
 
     /** Returns the row with this key, or -1. */
     int find(int hash, long[] key) {
-        System.arraycopy(key, 0, probeKey, 0, width);
+        probeKey = key;
         return slots.find(hash, matchesProbeKey);
+    }
+
+    /** Returns the row with this key, or else indexes the key as that of {@code newRow} and returns -1. */
+    int insertIfAbsent(int hash, long[] key, int newRow) {
+        probeKey = key;
+        return slots.insertIfAbsent(hash, newRow, matchesProbeKey);
+    }
+
+    /** Returns whether the table is unlikely to be cached, so that prefetching pays. */
+    boolean isLarge() {
+        return storage.getSizeBytes() >= MIN_PREFETCH_BYTES;
+    }
+
+    /** Loads the slots of a block of hashes and the rows that they most likely name, and returns those in rows. */
+    void prefetchBlock(int[] hashes, int[] rows, int from, int to) {
+        slots.findFirstAll(hashes, rows, from, to, buffers);
+        storage.prefetchRows(rows, from, to, buffers);
     }
 
     /** Returns the key of {@code row} in a buffer that the next call reuses. */
     long[] loadKey(int row) {
         long address = storage.getAddress(row);
         for (int column = 0; column < width; column++) {
-            probeKey[column] = Memory.getWord(address, column);
+            keyBuffer[column] = Memory.getWord(address, column);
         }
-        return probeKey;
+        return keyBuffer;
     }
 
     /** Returns the key at {@code index} of the columns in a buffer that the next call reuses. */
     long[] gatherKey(long[][] keyColumns, int index) {
         for (int column = 0; column < width; column++) {
-            probeKey[column] = keyColumns[column][index];
+            keyBuffer[column] = keyColumns[column][index];
         }
-        return probeKey;
+        return keyBuffer;
     }
 
     /** Returns the hashes of the keys from {@code from} to {@code to}, in a shared buffer that starts at index 0. */
@@ -104,15 +123,12 @@ final class KeyIndex {
 
     /** Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. */
     int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
-        boolean isLarge = storage.getSizeBytes() >= MIN_PREFETCH_BYTES;
-        if (isLarge) {
-            buffers.prefetchChecksum += slots.prefetchSlots(hashes, to - from);
-        }
-        for (int index = from; index < to; index++) {
-            rows[index] = slots.findFirst(hashes[index - from]);
-        }
-        if (isLarge) {
-            buffers.prefetchChecksum += storage.prefetchRows(rows, from, to);
+        if (isLarge()) {
+            prefetchBlock(hashes, rows, from, to);
+        } else {
+            for (int index = from; index < to; index++) {
+                rows[index] = slots.findFirst(hashes[index - from]);
+            }
         }
         int absentCount = 0;
         for (int index = from; index < to; index++) {

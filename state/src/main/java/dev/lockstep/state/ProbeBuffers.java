@@ -1,12 +1,28 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.memory.Memory;
+
 /** Working memory for batched lookups, shared by the tables of one store so that it stays cached. */
 final class ProbeBuffers {
     final long[] hashStates = new long[KeyIndex.BLOCK_SIZE];
     final int[] hashes = new int[KeyIndex.BLOCK_SIZE];
+    final long[] addresses = new long[KeyIndex.BLOCK_SIZE];
     final int[] insertedRows = new int[KeyIndex.BLOCK_SIZE];
     final int[] groupHeads = new int[KeyIndex.BLOCK_SIZE];
 
     /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
     long prefetchChecksum;
+
+    /**
+     * Loads the word at {@code offset} from each of the first {@code count} addresses. Java has no prefetch
+     * instruction, so the number of misses in flight is the number of iterations that fit the processor's reorder
+     * buffer. That is why the addresses are computed beforehand and this loop does nothing else.
+     */
+    void prefetch(int count, long offset) {
+        long checksum = 0;
+        for (int index = 0; index < count; index++) {
+            checksum += Memory.getLong(addresses[index] + offset);
+        }
+        prefetchChecksum += checksum;
+    }
 }

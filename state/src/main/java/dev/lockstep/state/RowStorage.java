@@ -17,6 +17,7 @@ final class RowStorage {
     private static final int REGION_SHIFT = 18;
     private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
     private static final long MAX_SMALL_BYTES = 1 << 20;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int INITIAL_CAPACITY = 4;
 
     private final Allocator allocator;
@@ -58,6 +59,11 @@ final class RowStorage {
         return liveRows;
     }
 
+    /** Returns the id that {@link #allocateRow} returns next. */
+    int peekFreeRow() {
+        return freeRows.isEmpty() ? rowLimit : freeRows.topInt();
+    }
+
     /** Returns the id of a zeroed row. */
     int allocateRow() {
         int row;
@@ -82,20 +88,20 @@ final class RowStorage {
         freeRows.add(row);
     }
 
-    /**
-     * Loads the first and last cache line of each row; a negative id is ignored. The loads do not depend on each
-     * other, so their misses overlap. Returns a meaningless value that the caller must keep alive.
-     */
-    long prefetchRows(int[] rows, int from, int to) {
+    /** Loads a block of rows into the cache, with their misses overlapped; a negative id is ignored. */
+    void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         if (isSpilled) {
             startReads(rows, from, to);
         }
-        long checksum = 0;
+        long[] addresses = buffers.addresses;
         for (int index = from; index < to; index++) {
-            long address = getAddress(Math.max(rows[index], 0));
-            checksum += Memory.getLong(address) + Memory.getLong(address + rowBytes - Long.BYTES);
+            int row = rows[index];
+            addresses[index - from] = getAddress(row & ~(row >> (Integer.SIZE - 1)));
         }
-        return checksum;
+        buffers.prefetch(to - from, 0);
+        if (CACHE_LINE_BYTES % rowBytes != 0) {
+            buffers.prefetch(to - from, rowBytes - Long.BYTES);
+        }
     }
 
     void free() {

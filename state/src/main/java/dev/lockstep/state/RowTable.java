@@ -80,10 +80,9 @@ public final class RowTable {
 
     /** Returns the row of {@code key}, inserting one whose value and scratch words are 0 if there is none. */
     public int findOrInsert(long[] key) {
-        int hash = index.hashKey(key);
-        int row = index.find(hash, key);
+        int row = index.insertIfAbsent(index.hashKey(key), key, storage.peekFreeRow());
         if (row == ABSENT) {
-            row = insert(hash, key);
+            row = createRow(key);
             if (groups != null) {
                 groups.link(row, groups.getHeads().hashKey(key));
             }
@@ -96,6 +95,15 @@ public final class RowTable {
         index.findAll(keyColumns, count, rows);
     }
 
+    /** Like {@link #findAll}, for rows that the caller is about to change. */
+    public void findAllForUpdate(long[][] keyColumns, int count, int[] rows) {
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
+            tracker.prefetchFlags(rows, from, to, buffers);
+        }
+    }
+
     /** The batched form of {@link #findOrInsert}. Keys may repeat. */
     public void findOrInsertAll(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
@@ -104,6 +112,7 @@ public final class RowTable {
             if (index.findBlock(keyColumns, from, to, hashes, rows) > 0) {
                 insertAbsent(keyColumns, from, to, hashes, rows);
             }
+            tracker.prefetchFlags(rows, from, to, buffers);
         }
     }
 
@@ -218,7 +227,7 @@ public final class RowTable {
     }
 
     void prefetchRows(int[] rows, int from, int to) {
-        buffers.prefetchChecksum += storage.prefetchRows(rows, from, to);
+        storage.prefetchRows(rows, from, to, buffers);
     }
 
     RowStorage getStorage() {
@@ -264,9 +273,9 @@ public final class RowTable {
         for (int rowIndex = from; rowIndex < to; rowIndex++) {
             if (rows[rowIndex] == ABSENT) {
                 long[] key = index.gatherKey(keyColumns, rowIndex);
-                int row = index.find(hashes[rowIndex - from], key);
+                int row = index.insertIfAbsent(hashes[rowIndex - from], key, storage.peekFreeRow());
                 if (row == ABSENT) {
-                    row = insert(hashes[rowIndex - from], key);
+                    row = createRow(key);
                     buffers.insertedRows[insertedCount++] = row;
                 }
                 rows[rowIndex] = row;
@@ -277,14 +286,13 @@ public final class RowTable {
         }
     }
 
-    private int insert(int hash, long[] key) {
+    private int createRow(long[] key) {
         int row = storage.allocateRow();
         long address = storage.getAddress(row);
         for (int column = 0; column < layout.keyWidth(); column++) {
             Memory.putWord(address, column, key[column]);
             pool.retain(key[column]);
         }
-        index.getSlots().insert(hash, row);
         tracker.markInserted(row);
         if (undoLog != null) {
             undoLog.logInsert(row);

@@ -84,6 +84,7 @@ public final class TableCapture {
 
     /** Abandons what was not read, and releases its handles. */
     public void close() {
+        table.getTracker().endCapture(this);
         pendingRows.clear();
         nextRow = -1;
         while (removedKeyOffset < removedKeys.size()) {
@@ -98,6 +99,15 @@ public final class TableCapture {
             pendingRows.clear(row);
             rowBuffer.copyRow(table.getAddress(row));
         }
+    }
+
+    /** Loads what {@link #preserveRow} reads, and returns a meaningless value. */
+    long prefetchFlags(int[] rows, int from, int to) {
+        long checksum = 0;
+        for (int index = from; index < to; index++) {
+            checksum += pendingRows.get(Math.max(0, rows[index])) ? 1 : 0;
+        }
+        return checksum;
     }
 
     void preserveAllRows() {

@@ -60,9 +60,9 @@ public final class StateBenchmark {
         System.out.printf(
                 "bytes per row: %.1f, spilled: %d MB%n",
                 (double) table.getSizeBytes() / table.getRowCount(), budget.getSpilledBytes() >> 20);
+        CheckpointManifest full = writeCheckpoint("full checkpoint", null);
         timeUpdates("updates, one key at a time", false);
         timeUpdates("updates, batched", true);
-        CheckpointManifest full = writeCheckpoint("full checkpoint", null);
         store.openTable(table.getName(), table.getLayout().withVersioning(true));
         timeUpdates("updates, batched, with undo log", true);
         CheckpointManifest manifest = writeCheckpoint("incremental checkpoint", full);
@@ -108,7 +108,7 @@ public final class StateBenchmark {
 
     private void updateRows(long[][] keys, boolean isBatched) {
         if (isBatched) {
-            table.findAll(keys, CHUNK_ROW_COUNT, rows);
+            table.findAllForUpdate(keys, CHUNK_ROW_COUNT, rows);
         }
         long[] key = new long[1];
         for (int index = 0; index < CHUNK_ROW_COUNT; index++) {
@@ -120,7 +120,7 @@ public final class StateBenchmark {
 
     private long pickKey() {
         return random.nextBoolean()
-                ? (long) Math.pow(keyCount, random.nextDouble()) * 2_654_435_761L % keyCount
+                ? ((long) Math.pow(keyCount, random.nextDouble())) * 2_654_435_761L % keyCount
                 : random.nextInt(keyCount);
     }
 

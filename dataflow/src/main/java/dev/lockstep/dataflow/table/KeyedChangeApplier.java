@@ -89,7 +89,7 @@ final class KeyedChangeApplier {
     }
 
     private void applyBlock(TableChanges changes, int from, int to, PreparedGroup[] groups, ApplyContext context) {
-        rows.findAll(blockKeys, to - from, blockRows);
+        rows.findAllForUpdate(blockKeys, to - from, blockRows);
         areBlockRowsStale = false;
         for (int index = from; index < to; index++) {
             PreparedGroup group = groups[changes.getGroupIndex(index)];

@@ -7,8 +7,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Owns one shard's native memory, so that {@link #close} frees all of it. Small allocations come from the C heap and
- * large ones from transparent huge pages. Single-threaded.
+ * Owns one shard's native memory, so that {@link #close} frees all of it. An allocation of exactly one huge page is
+ * mapped as one, and any other comes from the C heap. Single-threaded.
  */
 public final class Allocator implements AutoCloseable {
     public static final long HUGE_PAGE_BYTES = Libc.HUGE_PAGE_BYTES;
@@ -27,7 +27,7 @@ public final class Allocator implements AutoCloseable {
 
     /** Returns zeroed memory that never spills. */
     public long allocate(long sizeBytes) {
-        long address = isMapped(sizeBytes) ? Libc.mapHugePages(sizeBytes) : Libc.allocateZeroed(sizeBytes);
+        long address = isMapped(sizeBytes) ? HugePagePool.takePage() : Libc.allocateZeroed(sizeBytes);
         sizeByAddress.put(address, sizeBytes);
         budget.addResidentBytes(sizeBytes);
         return address;
@@ -88,6 +88,6 @@ public final class Allocator implements AutoCloseable {
     }
 
     private static boolean isMapped(long sizeBytes) {
-        return sizeBytes % HUGE_PAGE_BYTES == 0;
+        return sizeBytes == HUGE_PAGE_BYTES;
     }
 }

@@ -20,6 +20,7 @@ final class Libc {
     private static final int MAP_SHARED_FIXED = 0x1 | 0x10;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x2 | (IS_LINUX ? 0x20 | 0x4000 : 0x1000);
     private static final long MAP_FAILED = -1;
+    private static final int MREMAP_MAYMOVE_FIXED = 0x1 | 0x2;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
     private static final int MADV_HUGEPAGE = 14;
@@ -37,9 +38,17 @@ final class Libc {
 
     private Libc() {}
 
-    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
+    /** Linked on first use, because only Linux has the function. */
+    private static final class Remap {
+        static final MethodHandle MREMAP = link(
+                "mremap",
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG),
+                Linker.Option.firstVariadicArg(4));
+    }
+
+    private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 
     /** Allocates zeroed memory from the C heap. */
@@ -76,6 +85,19 @@ final class Libc {
     static void mapFile(long address, long sizeBytes, int fileDescriptor, long fileOffset) {
         map(address, sizeBytes, MAP_SHARED_FIXED, fileDescriptor, fileOffset);
         advise(address, sizeBytes, MADV_RANDOM);
+    }
+
+    static boolean canMovePages() {
+        return IS_LINUX;
+    }
+
+    /** Moves a mapping, with its resident pages, over the one at {@code targetAddress}. */
+    static void movePages(long sourceAddress, long targetAddress, long sizeBytes) {
+        long result = call(() -> (long)
+                Remap.MREMAP.invokeExact(sourceAddress, sizeBytes, sizeBytes, MREMAP_MAYMOVE_FIXED, targetAddress));
+        if (result == MAP_FAILED) {
+            throw new OutOfMemoryError("mremap failed for sizeBytes=" + sizeBytes);
+        }
     }
 
     /** Starts reading the file-backed pages of a range, and returns without waiting for the disk. */

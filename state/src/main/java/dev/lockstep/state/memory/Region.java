@@ -15,6 +15,7 @@ public final class Region {
     private final long capacityBytes;
     private final boolean isCold;
     private final LongArrayList fileOffsets = new LongArrayList();
+    private int movedPageCount;
     private boolean isSpilled;
 
     Region(MemoryBudget budget, long minimumCapacityBytes, boolean isCold) {
@@ -44,7 +45,11 @@ public final class Region {
     /** Makes at least the first {@code sizeBytes} usable. Newly committed memory is zeroed. */
     public void commit(long sizeBytes) {
         while (getCommittedBytes() < sizeBytes) {
-            long fileOffset = budget.commitExtent(address + getCommittedBytes(), isCold);
+            long pageAddress = address + getCommittedBytes();
+            long fileOffset = budget.commitExtent(pageAddress, isCold);
+            if (fileOffset < 0 && HugePagePool.tryMovePageTo(pageAddress)) {
+                movedPageCount++;
+            }
             fileOffsets.add(fileOffset);
             isSpilled |= fileOffset >= 0;
         }
@@ -59,6 +64,7 @@ public final class Region {
 
     void unmap() {
         Libc.unmap(address, capacityBytes);
+        HugePagePool.forgetMovedPages(movedPageCount);
         fileOffsets.forEach((long fileOffset) -> budget.releaseExtent(fileOffset, isCold));
     }
 }
