@@ -1,6 +1,7 @@
 package dev.lockstep.core;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Interns the values that do not fit an inline word. One thread owns a pool, and handles never leave it.
@@ -10,21 +11,24 @@ import java.util.Arrays;
  */
 public final class ValuePool {
     private static final int INITIAL_CAPACITY = 16;
-    private static final int ENTRY_OVERHEAD_BYTES = 44;
+    private static final int PAGE_SHIFT = 14;
+    private static final int PAGE_CAPACITY = 1 << PAGE_SHIFT;
+    private static final int PARTITION_BITS = 6;
+    private static final int ENTRY_OVERHEAD_BYTES = 48;
     private static final byte[] FREE = new byte[0];
 
-    private byte[][] contents = new byte[INITIAL_CAPACITY][];
-    private long[] hashes = new long[INITIAL_CAPACITY];
-    private long[] referenceCounts = new long[INITIAL_CAPACITY];
+    /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
+    private byte[][][] contentPages = {new byte[INITIAL_CAPACITY][]};
+
+    /** Each entry's hash, followed by its reference count. */
+    private long[][] statePages = {new long[2 * INITIAL_CAPACITY]};
+
+    private final @Nullable PoolIndex[] partitions = new PoolIndex[1 << PARTITION_BITS];
+    private final IntStack freeEntries = new IntStack();
+    private final IntStack sweepCandidates = new IntStack();
     private int entryLimit;
     private int entryCount;
     private long contentBytes;
-
-    /** Linear probing; a slot is the top 32 hash bits and the entry index plus 1, or 0 if empty. */
-    private long[] slots = new long[2 * INITIAL_CAPACITY];
-
-    private final IntStack freeEntries = new IntStack();
-    private final IntStack sweepCandidates = new IntStack();
 
     public long intern(byte[] bytes) {
         return intern(bytes, 0, bytes.length);
@@ -33,32 +37,23 @@ public final class ValuePool {
     /** Returns the handle of these bytes, copying them if they are new. */
     public long intern(byte[] bytes, int offset, int length) {
         long hash = Hashing.hashBytes(bytes, offset, length);
-        int mask = slots.length - 1;
-        int slotIndex = (int) (hash >>> 32) & mask;
-        for (long slot; (slot = slots[slotIndex]) != 0; slotIndex = (slotIndex + 1) & mask) {
-            if ((slot ^ hash) >>> 32 == 0) {
-                byte[] content = contents[(int) slot - 1];
-                if (Arrays.equals(content, 0, content.length, bytes, offset, offset + length)) {
-                    return Words.FIRST_HANDLE + (int) slot - 1;
-                }
-            }
-        }
-        int entry = addEntry(Arrays.copyOfRange(bytes, offset, offset + length), hash);
-        slots[slotIndex] = (hash & 0xFFFF_FFFF_0000_0000L) | (entry + 1);
-        if (entryCount > slots.length / 4 * 3) {
-            growSlots();
+        PoolIndex partition = getPartition(hash);
+        int entry = partition.find(hash, bytes, offset, length, this);
+        if (entry < 0) {
+            entry = addEntry(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+            partition.add(hash, entry);
         }
         return Words.FIRST_HANDLE + entry;
     }
 
     /** Returns a handle's bytes, which the caller must not modify. */
     public byte[] getBytes(long handle) {
-        return contents[(int) handle];
+        return contentPages[getPage(handle)][getOffset(handle)];
     }
 
     /** Returns a pool-independent input for {@link Hashing#combine}: the word itself, or a handle's content hash. */
     public long hash(long word) {
-        return Words.isHandle(word) ? hashes[(int) word] : word;
+        return Words.isHandle(word) ? statePages[getPage(word)][2 * getOffset(word)] : word;
     }
 
     /** Returns this pool's word for a word of sourcePool. */
@@ -69,14 +64,14 @@ public final class ValuePool {
     /** Adds a reference if word is a handle. */
     public void retain(long word) {
         if (Words.isHandle(word)) {
-            referenceCounts[(int) word]++;
+            statePages[getPage(word)][2 * getOffset(word) + 1]++;
         }
     }
 
     /** Removes a reference if word is a handle. */
     public void release(long word) {
         if (Words.isHandle(word)) {
-            long referenceCount = --referenceCounts[(int) word];
+            long referenceCount = --statePages[getPage(word)][2 * getOffset(word) + 1];
             if (referenceCount == 0) {
                 sweepCandidates.push((int) word);
             } else if (referenceCount < 0) {
@@ -89,7 +84,7 @@ public final class ValuePool {
     public void sweep() {
         while (!sweepCandidates.isEmpty()) {
             int entry = sweepCandidates.pop();
-            if (referenceCounts[entry] == 0 && contents[entry] != FREE) {
+            if (statePages[getPage(entry)][2 * getOffset(entry) + 1] == 0 && getBytes(entry) != FREE) {
                 removeEntry(entry);
             }
         }
@@ -103,16 +98,31 @@ public final class ValuePool {
         return contentBytes + (long) entryCount * ENTRY_OVERHEAD_BYTES;
     }
 
+    private PoolIndex getPartition(long hash) {
+        int index = (int) (hash >>> (Long.SIZE - PARTITION_BITS));
+        PoolIndex partition = partitions[index];
+        if (partition == null) {
+            // Partitions fill at the same rate, so different load limits keep them from growing at the same time.
+            partition = new PoolIndex(0.5 + 0.25 * index / partitions.length);
+            partitions[index] = partition;
+        }
+        return partition;
+    }
+
     private int addEntry(byte[] content, long hash) {
         int entry = freeEntries.isEmpty() ? entryLimit++ : freeEntries.pop();
-        if (entry == contents.length) {
-            int capacity = entry + entry / 2;
-            contents = Arrays.copyOf(contents, capacity);
-            hashes = Arrays.copyOf(hashes, capacity);
-            referenceCounts = Arrays.copyOf(referenceCounts, capacity);
+        int page = getPage(entry);
+        if (page == contentPages.length) {
+            contentPages = Arrays.copyOf(contentPages, page + 1);
+            statePages = Arrays.copyOf(statePages, page + 1);
+            contentPages[page] = new byte[PAGE_CAPACITY][];
+            statePages[page] = new long[2 * PAGE_CAPACITY];
+        } else if (getOffset(entry) == contentPages[page].length) {
+            contentPages[page] = Arrays.copyOf(contentPages[page], 2 * contentPages[page].length);
+            statePages[page] = Arrays.copyOf(statePages[page], 2 * statePages[page].length);
         }
-        contents[entry] = content;
-        hashes[entry] = hash;
+        contentPages[page][getOffset(entry)] = content;
+        statePages[page][2 * getOffset(entry)] = hash;
         entryCount++;
         contentBytes += content.length;
         sweepCandidates.push(entry);
@@ -120,39 +130,20 @@ public final class ValuePool {
     }
 
     private void removeEntry(int entry) {
-        int mask = slots.length - 1;
-        int emptyIndex = (int) (hashes[entry] >>> 32) & mask;
-        while ((int) slots[emptyIndex] != entry + 1) {
-            emptyIndex = (emptyIndex + 1) & mask;
-        }
-        // Backward-shift deletion keeps probe sequences contiguous.
-        for (int index = (emptyIndex + 1) & mask; slots[index] != 0; index = (index + 1) & mask) {
-            int homeIndex = (int) (slots[index] >>> 32) & mask;
-            if (((index - homeIndex) & mask) >= ((index - emptyIndex) & mask)) {
-                slots[emptyIndex] = slots[index];
-                emptyIndex = index;
-            }
-        }
-        slots[emptyIndex] = 0;
+        long hash = hash(Words.FIRST_HANDLE + entry);
+        getPartition(hash).remove(hash, entry);
         entryCount--;
-        contentBytes -= contents[entry].length;
-        contents[entry] = FREE;
+        contentBytes -= getBytes(entry).length;
+        contentPages[getPage(entry)][getOffset(entry)] = FREE;
         freeEntries.push(entry);
     }
 
-    private void growSlots() {
-        long[] oldSlots = slots;
-        slots = new long[2 * oldSlots.length];
-        int mask = slots.length - 1;
-        for (long slot : oldSlots) {
-            if (slot != 0) {
-                int index = (int) (slot >>> 32) & mask;
-                while (slots[index] != 0) {
-                    index = (index + 1) & mask;
-                }
-                slots[index] = slot;
-            }
-        }
+    private static int getPage(long handleOrEntry) {
+        return (int) handleOrEntry >>> PAGE_SHIFT;
+    }
+
+    private static int getOffset(long handleOrEntry) {
+        return (int) handleOrEntry & (PAGE_CAPACITY - 1);
     }
 
     private static final class IntStack {
