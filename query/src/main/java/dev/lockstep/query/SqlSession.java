@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqlSession {
     private final Backend backend;
+    private final String userName;
     private final Waiter waiter = new Waiter();
     private final SessionSettings settings = new SessionSettings();
     private final SessionBinder binder;
@@ -45,12 +46,27 @@ public final class SqlSession {
     /** The caller has authenticated {@code userName}. */
     public SqlSession(Backend backend, String userName) {
         this.backend = backend;
+        this.userName = userName;
         this.binder = new SessionBinder(backend, waiter, userName);
         this.writes = new PendingWrites(backend, waiter);
     }
 
     public TransactionStatus getTransactionStatus() {
         return status;
+    }
+
+    public String getUserName() {
+        return userName;
+    }
+
+    /** Returns the means to block on behalf of the current statement, subject to its cancellation and timeout. */
+    public Waiter getWaiter() {
+        return waiter;
+    }
+
+    /** Restarts the timeout and forgets an earlier cancellation, before more rows of an open result are read. */
+    public void restartStatementTimer() {
+        waiter.beginStatement(settings.getStatementTimeoutMillis());
     }
 
     public SessionSettings getSettings() {
@@ -159,7 +175,7 @@ public final class SqlSession {
     }
 
     private <T> T runStatement(Supplier<T> action) {
-        waiter.beginStatement(settings.getStatementTimeoutMillis());
+        restartStatementTimer();
         try {
             return action.get();
         } catch (RuntimeException failure) {

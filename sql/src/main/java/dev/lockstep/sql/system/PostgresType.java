@@ -20,8 +20,8 @@ public enum PostgresType {
     TIMESTAMPTZ(1184, 8, DataType.TIMESTAMPTZ),
     INTERVAL(1186, 16, DataType.INTERVAL),
     UUID(2950, 16, DataType.UUID),
-    // These occur only as the declared types of parameters.
     FLOAT4(700, 4, DataType.REAL),
+    // These occur only as the declared types of parameters.
     BPCHAR(1042, -1, DataType.TEXT),
     NAME(19, 64, DataType.TEXT),
     UNKNOWN(705, -2, DataType.UNKNOWN);

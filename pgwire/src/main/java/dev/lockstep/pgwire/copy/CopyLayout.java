@@ -1,0 +1,89 @@
+package dev.lockstep.pgwire.copy;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sql.statement.CopyOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * The delimiter of a file and the start of its data. They differ from what the COPY options say only where the
+ * file cannot mean that: its rows have another delimiter, or the column names follow a title.
+ *
+ * @param skippedRecordCount the records before the first data row
+ */
+record CopyLayout(char delimiter, int skippedRecordCount) {
+    /** The number of leading records that {@link #detectLayout} needs, unless the file is shorter. */
+    static final int SAMPLE_RECORD_COUNT = 16;
+
+    private static final String COMMON_DELIMITERS = ",;\t|";
+
+    static CopyLayout detectLayout(List<byte[]> records, List<Column> columns, CopyOptions options) {
+        List<String> names = normalizeNames(columns.stream().map(Column::name).toList());
+        char[] delimiters = (options.delimiter() + COMMON_DELIMITERS).toCharArray();
+        for (int index = 0; options.header() && index < records.size(); index++) {
+            for (char delimiter : delimiters) {
+                List<String> fields =
+                        normalizeNames(new FieldSplitter(options, delimiter).splitToStrings(records.get(index)));
+                if (fields.equals(names)) {
+                    return new CopyLayout(delimiter, index + 1);
+                }
+                checkColumnOrder(fields, names);
+            }
+        }
+        int skippedCount = 0;
+        while (options.header()
+                && columns.size() > 1
+                && skippedCount < records.size()
+                && records.get(skippedCount).length == 0) {
+            skippedCount++;
+        }
+        return new CopyLayout(
+                detectDelimiter(records, columns.size(), options), options.header() ? skippedCount + 1 : 0);
+    }
+
+    /** Selects another delimiter only if it alone gives every sampled row the right number of fields. */
+    private static char detectDelimiter(List<byte[]> records, int columnCount, CopyOptions options) {
+        int[] matching = COMMON_DELIMITERS
+                .chars()
+                .filter(delimiter -> hasFieldCount(records, columnCount, new FieldSplitter(options, (char) delimiter)))
+                .toArray();
+        return (matching.length == 1
+                                && !hasFieldCount(
+                                        records, columnCount, new FieldSplitter(options, options.delimiter())))
+                        && columnCount > 1
+                ? (char) matching[0]
+                : options.delimiter();
+    }
+
+    private static boolean hasFieldCount(List<byte[]> records, int fieldCount, FieldSplitter splitter) {
+        return records.stream()
+                .filter(record -> record.length > 0 && !CopyLoader.isEndMarker(record, 0, record.length))
+                .allMatch(record -> splitter.splitToStrings(record).size() == fieldCount);
+    }
+
+    /** COPY assigns fields by position, which would silently swap the values of a reordered file. */
+    private static void checkColumnOrder(List<String> fields, List<String> names) {
+        if (fields.size() == names.size() && Set.copyOf(fields).equals(Set.copyOf(names))) {
+            throw LockstepException.format(
+                    ErrorCode.BAD_COPY_FORMAT,
+                    "the header has the columns %s in the order %s; list them in that order after the table name",
+                    names,
+                    fields);
+        }
+    }
+
+    /** Ignores letter case, surrounding space, the spelling of word separators and trailing empty fields. */
+    private static List<String> normalizeNames(List<String> names) {
+        List<String> normalized = new ArrayList<>();
+        names.forEach(
+                name -> normalized.add(name.strip().toLowerCase(Locale.ROOT).replaceAll("[ -]", "_")));
+        while (!normalized.isEmpty() && normalized.getLast().isEmpty()) {
+            normalized.removeLast();
+        }
+        return normalized;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.lockstep.pgwire.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.Waiter;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.feed.FeedSink;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The bounded buffer between a feed and a session's thread. When it is full, the feed pauses. */
+final class EventQueue implements FeedSink, AutoCloseable {
+    private static final int MAX_QUEUED_BYTES = 1 << 18;
+    private static final int EVENT_OVERHEAD_BYTES = 128;
+
+    private final FeedFormat format;
+    private final Deque<FeedEvent> events = new ArrayDeque<>();
+    private FeedService.@Nullable Feed feed;
+    private long queuedBytes;
+    private boolean isStarted;
+    private @Nullable LockstepException failure;
+
+    /** Completes at the next change of state. */
+    private CompletableFuture<Boolean> change = new CompletableFuture<>();
+
+    EventQueue(FeedFormat format) {
+        this.format = format;
+    }
+
+    /** Opens the feed, and waits until it has started or was refused. */
+    void openFeed(FeedService service, FeedRequest request, Waiter waiter) {
+        feed = service.openFeed(request, this);
+        try {
+            waitUntil(() -> isStarted, waiter);
+        } catch (RuntimeException refusal) {
+            close();
+            throw refusal;
+        }
+    }
+
+    /** Waits for the next event. A failure of the feed is thrown after the events that preceded it. */
+    FeedEvent takeEvent(Waiter waiter) {
+        waitUntil(() -> !events.isEmpty(), waiter);
+        FeedEvent event;
+        boolean resumesFeed;
+        synchronized (this) {
+            boolean wasWritable = isWritable();
+            event = events.remove();
+            queuedBytes -= event.getSizeBytes() + EVENT_OVERHEAD_BYTES;
+            resumesFeed = !wasWritable && isWritable();
+        }
+        if (resumesFeed) {
+            requireNonNull(feed).resume();
+        }
+        return event;
+    }
+
+    synchronized boolean isEmpty() {
+        return events.isEmpty();
+    }
+
+    @Override
+    public FeedFormat getFormat() {
+        return format;
+    }
+
+    @Override
+    public synchronized boolean isWritable() {
+        return queuedBytes < MAX_QUEUED_BYTES;
+    }
+
+    @Override
+    public synchronized void handleStart() {
+        isStarted = true;
+        change.complete(true);
+    }
+
+    @Override
+    public synchronized void handleEvent(FeedEvent event) {
+        events.add(event);
+        queuedBytes += event.getSizeBytes() + EVENT_OVERHEAD_BYTES;
+        change.complete(true);
+    }
+
+    @Override
+    public synchronized void handleFailure(LockstepException feedFailure) {
+        failure = feedFailure;
+        change.complete(true);
+    }
+
+    @Override
+    public void close() {
+        if (feed != null) {
+            feed.close();
+        }
+    }
+
+    /** {@code condition} runs under the lock. */
+    private void waitUntil(BooleanSupplier condition, Waiter waiter) {
+        while (true) {
+            waiter.checkCanceled();
+            CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+            synchronized (this) {
+                if (condition.getAsBoolean()) {
+                    return;
+                }
+                if (failure != null) {
+                    throw failure;
+                }
+                change = nextChange;
+            }
+            waiter.await(nextChange);
+        }
+    }
+}

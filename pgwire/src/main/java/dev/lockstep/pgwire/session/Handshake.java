@@ -1,0 +1,104 @@
+package dev.lockstep.pgwire.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.pgwire.wire.ClientChannel;
+import dev.lockstep.pgwire.wire.FrontendMessage;
+import dev.lockstep.pgwire.wire.MessageBuffer;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.auth.ScramExchange;
+import dev.lockstep.sql.SqlErrors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Reads the startup message and authenticates its user with SCRAM-SHA-256. */
+final class Handshake {
+    private static final int MAJOR_VERSION = 3;
+    private static final String MECHANISM = "SCRAM-SHA-256";
+    private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
+    private static final int AUTHENTICATION_OK = 0;
+    private static final int SASL = 10;
+    private static final int SASL_CONTINUE = 11;
+    private static final int SASL_FINAL = 12;
+
+    /** After this time the cached catalog decides, so that freshness-bounded reads work during an outage. */
+    private static final int CATALOG_TIMEOUT_SECONDS = 2;
+
+    private final ClientChannel client;
+    private final MessageBuffer output;
+
+    Handshake(ClientChannel client) {
+        this.client = client;
+        output = client.getOutput();
+    }
+
+    Map<String, String> readStartupParameters() {
+        FrontendMessage message = client.readMessage();
+        int majorVersion = message.readUnsignedShort();
+        int minorVersion = message.readUnsignedShort();
+        if (majorVersion != MAJOR_VERSION) {
+            throw SqlErrors.createUnsupported("protocol version " + majorVersion + "." + minorVersion);
+        }
+        Map<String, String> parameters = new LinkedHashMap<>();
+        List<String> protocolOptions = new ArrayList<>();
+        for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
+            String value = message.readString();
+            if (name.startsWith(PROTOCOL_OPTION_PREFIX)) {
+                protocolOptions.add(name);
+            } else {
+                parameters.put(name, value);
+            }
+        }
+        if (minorVersion > 0 || !protocolOptions.isEmpty()) {
+            output.beginMessage('v').writeInt(MAJOR_VERSION << Short.SIZE).writeInt(protocolOptions.size());
+            protocolOptions.forEach(output::writeString);
+            output.endMessage();
+        }
+        return parameters;
+    }
+
+    void authenticateUser(String userName, Backend backend) {
+        CompletableFuture<Catalog> catalog = backend.fetchCatalog()
+                .copy()
+                .orTimeout(CATALOG_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> backend.getCachedCatalog());
+        output.beginMessage('R')
+                .writeInt(SASL)
+                .writeString(MECHANISM)
+                .writeByte(0)
+                .endMessage();
+        FrontendMessage initialResponse = readResponse();
+        if (!initialResponse.readString().equals(MECHANISM)) {
+            throw FrontendMessage.createViolation("the authentication mechanism must be " + MECHANISM);
+        }
+        CatalogUser user = catalog.join().findUser(userName);
+        ScramExchange exchange = new ScramExchange(userName, user == null ? null : user.verifier());
+        String clientFirst = new String(initialResponse.readValue().orElse(new byte[0]), UTF_8);
+        writeAuthentication(SASL_CONTINUE, exchange.createServerFirst(clientFirst));
+        writeAuthentication(
+                SASL_FINAL, exchange.createServerFinal(new String(readResponse().getBody(), UTF_8)));
+        writeAuthentication(AUTHENTICATION_OK, "");
+        client.markAuthenticated();
+    }
+
+    private FrontendMessage readResponse() {
+        client.flush();
+        FrontendMessage message = client.readMessage();
+        if (message.getType() != 'p') {
+            throw FrontendMessage.createViolation(
+                    "expected a SASL response, got message type=0x%02x".formatted((int) message.getType()));
+        }
+        return message;
+    }
+
+    private void writeAuthentication(int code, String data) {
+        output.beginMessage('R').writeInt(code).getBytes().writeRaw(data.getBytes(UTF_8));
+        output.endMessage();
+    }
+}

@@ -1,0 +1,160 @@
+package dev.lockstep.pgwire.session;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.pgwire.format.FormatCodes;
+import dev.lockstep.pgwire.wire.ClientChannel;
+import dev.lockstep.pgwire.wire.FrontendMessage;
+import dev.lockstep.pgwire.wire.MessageBuffer;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.TransactionStatus;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves an authenticated connection's messages in order. After an error in the extended protocol it skips to the next
+ * Sync. ReadyForQuery follows the commit, so it is the acknowledgment of an implicit transaction.
+ */
+final class QueryLoop {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryLoop.class);
+
+    private final SqlSession session;
+    private final ClientChannel client;
+    private final MessageBuffer output;
+    private final SessionObjects objects = new SessionObjects();
+    private final StatementRunner runner;
+    private final ExtendedQueries extendedQueries;
+    private boolean isSkippingToSync;
+
+    QueryLoop(SqlSession session, Backend backend, FeedService feeds, ClientChannel client) {
+        this.session = session;
+        this.client = client;
+        output = client.getOutput();
+        runner = new StatementRunner(session, feeds, client, objects);
+        extendedQueries = new ExtendedQueries(session, backend, output, objects);
+    }
+
+    /** Runs until the connection closes or a fatal error occurs, and throws either. */
+    void serveMessages() {
+        try {
+            sendReadyForQuery();
+            while (true) {
+                FrontendMessage message = client.readMessage();
+                if (!isSkippingToSync || message.getType() == 'S') {
+                    handleMessage(message);
+                }
+                client.flushIfFull();
+            }
+        } finally {
+            objects.clear();
+            session.abort();
+        }
+    }
+
+    private void handleMessage(FrontendMessage message) {
+        switch (message.getType()) {
+            case 'Q' -> runAndSync(() -> runSimpleQuery(message.readString()));
+            case 'S' -> runAndSync(session::sync);
+            case 'P' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleParse(message));
+            case 'B' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleBind(message));
+            case 'D' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleDescribe(message));
+            case 'C' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleClose(message));
+            case 'E' -> isSkippingToSync = !tryRun(() -> handleExecute(message));
+            case 'H' -> client.flush();
+            // The client may still be sending the data of a COPY that has failed.
+            case 'd', 'c', 'f' -> {}
+            default ->
+                throw FrontendMessage.createViolation(
+                        "unsupported message type=0x%02x".formatted((int) message.getType()));
+        }
+    }
+
+    private void runSimpleQuery(String text) {
+        objects.statements().removeObject("");
+        List<ParsedStatement> statements = SqlParser.parse(CatalogQueries.rewriteQuery(text));
+        if (statements.isEmpty()) {
+            output.writeEmptyMessage('I');
+            session.sync();
+        }
+        for (int index = 0; index < statements.size(); index++) {
+            ParsedStatement statement = statements.get(index);
+            try (Portal portal = new Portal(() -> session.execute(statement, List.of()), FormatCodes.TEXT, true)) {
+                String tag = executePortal(portal, Long.MAX_VALUE).orElseThrow();
+                if (index == statements.size() - 1) {
+                    session.sync();
+                }
+                output.writeCommandComplete(tag);
+                client.flushIfFull();
+            }
+        }
+    }
+
+    private void handleExecute(FrontendMessage message) {
+        SessionObjects.BoundPortal bound = objects.portals().getObject(message.readString());
+        int maxRowCount = message.readInt();
+        if (bound.source().statement() == null) {
+            output.writeEmptyMessage('I');
+            return;
+        }
+        session.restartStatementTimer();
+        executePortal(bound.portal(), maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE)
+                .ifPresentOrElse(output::writeCommandComplete, () -> output.writeEmptyMessage('s'));
+    }
+
+    private Optional<String> executePortal(Portal portal, long maxRowCount) {
+        boolean wasInBlock = !isIdle();
+        Optional<String> tag = portal.execute(maxRowCount, runner, client);
+        if (wasInBlock && isIdle()) {
+            objects.endTransaction();
+        }
+        return tag;
+    }
+
+    private void runAndSync(Runnable action) {
+        isSkippingToSync = false;
+        tryRun(action);
+        if (isIdle()) {
+            objects.endTransaction();
+        }
+        sendReadyForQuery();
+    }
+
+    /** Returns whether {@code action} succeeded. A failure aborts the transaction and is reported at once. */
+    private boolean tryRun(Runnable action) {
+        try {
+            action.run();
+            return true;
+        } catch (ClientChannel.ClosedException closed) {
+            throw closed;
+        } catch (RuntimeException | StackOverflowError failure) {
+            if (!(failure instanceof LockstepException)) {
+                LOGGER.error("internal error in a statement of user={}", session.getUserName(), failure);
+            }
+            session.abort();
+            objects.endTransaction();
+            output.discardIncompleteMessage();
+            output.writeError("ERROR", LockstepException.from(failure));
+            client.flush();
+            return false;
+        }
+    }
+
+    private void sendReadyForQuery() {
+        char status = switch (session.getTransactionStatus()) {
+            case IDLE -> 'I';
+            case IN_BLOCK -> 'T';
+            case FAILED -> 'E';
+        };
+        output.beginMessage('Z').writeByte(status).endMessage();
+        client.flush();
+    }
+
+    private boolean isIdle() {
+        return session.getTransactionStatus() == TransactionStatus.IDLE;
+    }
+}

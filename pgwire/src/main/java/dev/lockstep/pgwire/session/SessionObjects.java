@@ -1,0 +1,54 @@
+package dev.lockstep.pgwire.session;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.pgwire.format.FormatCodes;
+import dev.lockstep.query.PreparedStatement;
+import dev.lockstep.sql.system.PostgresType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A session's prepared statements, portals and cursors. */
+record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> portals, Registry<NamedCursor> cursors) {
+    private static final int MAX_STATEMENT_COUNT = 10_000;
+    private static final int MAX_CURSOR_COUNT = 256;
+
+    /** {@code statement} is null for an empty query. */
+    record Prepared(@Nullable PreparedStatement statement, List<PostgresType> parameterTypes) {}
+
+    record BoundPortal(Prepared source, FormatCodes resultFormats, Portal portal) {}
+
+    record NamedCursor(ResultCursor cursor, boolean outlivesTransaction) {}
+
+    SessionObjects() {
+        this(
+                new Registry<>(
+                        "prepared statement",
+                        MAX_STATEMENT_COUNT,
+                        ErrorCode.UNDEFINED_PREPARED_STATEMENT,
+                        ErrorCode.DUPLICATE_PREPARED_STATEMENT,
+                        _ -> {}),
+                new Registry<>(
+                        "portal",
+                        MAX_CURSOR_COUNT,
+                        ErrorCode.INVALID_CURSOR,
+                        ErrorCode.DUPLICATE_CURSOR,
+                        bound -> bound.portal().close()),
+                new Registry<>(
+                        "cursor",
+                        MAX_CURSOR_COUNT,
+                        ErrorCode.INVALID_CURSOR,
+                        ErrorCode.DUPLICATE_CURSOR,
+                        named -> named.cursor().close()));
+    }
+
+    void endTransaction() {
+        portals.dropObjects(null);
+        cursors.removeMatching(cursor -> !cursor.outlivesTransaction());
+    }
+
+    void clear() {
+        statements.dropObjects(null);
+        portals.dropObjects(null);
+        cursors.dropObjects(null);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.lockstep.pgwire.session;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.pgwire.wire.MessageBuffer;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.syntax.StatementSyntax;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the parameters of a startup message, and reports the settings that clients depend on. */
+final class SessionParameters {
+    private static final List<String> REPORTED_NAMES = List.of(
+            "server_version",
+            "server_encoding",
+            "client_encoding",
+            "application_name",
+            "DateStyle",
+            "IntervalStyle",
+            "TimeZone",
+            "integer_datetimes",
+            "standard_conforming_strings");
+    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.-]+)=(\\S*)");
+
+    private SessionParameters() {}
+
+    static void applyStartupParameters(Map<String, String> parameters, SqlSession session, MessageBuffer output) {
+        parameters.forEach((name, value) -> {
+            switch (name) {
+                case "user", "database" -> {}
+                case "options" ->
+                    OPTION.matcher(value)
+                            .results()
+                            .forEach(option -> setValue(session, option.group(1).replace('-', '_'), option.group(2)));
+                case "TimeZone" -> applyTimeZone(value, session, output);
+                default -> setValue(session, name, value);
+            }
+        });
+        session.sync();
+        for (String name : REPORTED_NAMES) {
+            String value = session.getSettings().getValue(Ascii.toLowerCase(name));
+            output.beginMessage('S').writeString(name).writeString(value).endMessage();
+        }
+    }
+
+    /** Runs SET, or RESET if {@code value} is null. */
+    static void setValue(SqlSession session, String name, @Nullable String value) {
+        Statement statement = new Statement.SetVariable(Ascii.toLowerCase(name), value, false);
+        session.execute(new ParsedStatement(new StatementSyntax.SessionCommand(statement), "SET", 0), List.of());
+    }
+
+    /** pgjdbc always sends its JVM's zone, so a zone other than UTC is a notice here although SET refuses it. */
+    private static void applyTimeZone(String zoneName, SqlSession session, MessageBuffer output) {
+        if (!zoneName.endsWith(session.getSettings().getValue("timezone"))) {
+            output.writeNotice("sessions use the time zone UTC; TimeZone=\"%s\" is ignored".formatted(zoneName));
+        }
+    }
+}
