@@ -2,9 +2,11 @@ package dev.lockstep.state;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.memory.Region;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap multimap from 32-bit hashes to row ids: extendible hashing over linearly probed partitions.
@@ -29,15 +31,18 @@ final class HashIndex {
     private int directoryBits;
     private int slotBits = MIN_SLOT_BITS;
     private int partitionCount = 1;
+    private boolean isSpilled;
 
     /** The slots of the hashes that share their top {@code depth} bits. */
     private static final class Partition {
         final long address;
         final int depth;
+        final @Nullable Region region;
         int remainingCapacity;
 
-        Partition(long address, int depth, int capacity) {
+        Partition(long address, @Nullable Region region, int depth, int capacity) {
             this.address = address;
+            this.region = region;
             this.depth = depth;
             this.remainingCapacity = capacity;
         }
@@ -87,6 +92,9 @@ final class HashIndex {
             long entry = directory[getDirectoryIndex(hashes[index])];
             int slot = Math.min(getHomeSlot(hashes[index], getDepth(entry)), lastWindowSlot);
             addresses[index] = getAddress(entry) + (long) slot * Long.BYTES;
+        }
+        if (isSpilled) {
+            startReads(hashes, addresses, count);
         }
         buffers.prefetch(count, 0);
         buffers.prefetch(count, (WINDOW_SLOT_COUNT - 1L) * Long.BYTES);
@@ -160,7 +168,7 @@ final class HashIndex {
     }
 
     void free() {
-        Arrays.stream(partitions).distinct().forEach(partition -> allocator.free(partition.address));
+        Arrays.stream(partitions).distinct().forEach(this::freePartition);
         partitions = new Partition[0];
         directory = new long[0];
     }
@@ -201,6 +209,9 @@ final class HashIndex {
     private void grow(int hash) {
         Partition full = partitions[getDirectoryIndex(hash)];
         int slotCount = 1 << slotBits;
+        if (full.region != null) {
+            full.region.startRead(full.address, full.region.getCapacityBytes());
+        }
         if (slotBits < MAX_SLOT_BITS) {
             slotBits++;
             createPartition(0, 0);
@@ -219,7 +230,24 @@ final class HashIndex {
                 store(content);
             }
         }
-        allocator.free(full.address);
+        freePartition(full);
+    }
+
+    private void freePartition(Partition partition) {
+        if (partition.region == null) {
+            allocator.free(partition.address);
+        } else {
+            allocator.freeRegion(partition.region);
+        }
+    }
+
+    private void startReads(int[] hashes, long[] addresses, int count) {
+        for (int index = 0; index < count; index++) {
+            Region region = partitions[getDirectoryIndex(hashes[index])].region;
+            if (region != null) {
+                region.startRead(addresses[index], (long) WINDOW_SLOT_COUNT * Long.BYTES);
+            }
+        }
     }
 
     private void doubleDirectory() {
@@ -236,8 +264,14 @@ final class HashIndex {
     }
 
     private void createPartition(int prefix, int depth) {
-        long address = allocator.allocate((long) Long.BYTES << slotBits);
-        Partition partition = new Partition(address, depth, getCapacity(prefix));
+        long sizeBytes = (long) Long.BYTES << slotBits;
+        Region region = slotBits == MAX_SLOT_BITS ? allocator.reserveRegion(sizeBytes, false) : null;
+        if (region != null) {
+            region.commit(sizeBytes);
+            isSpilled |= region.isSpilled();
+        }
+        long address = region == null ? allocator.allocate(sizeBytes) : region.getAddress();
+        Partition partition = new Partition(address, region, depth, getCapacity(prefix));
         int from = prefix << (directoryBits - depth);
         int to = (prefix + 1) << (directoryBits - depth);
         Arrays.fill(partitions, from, to, partition);

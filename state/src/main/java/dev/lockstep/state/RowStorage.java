@@ -6,7 +6,6 @@ import dev.lockstep.state.memory.Region;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -25,7 +24,7 @@ final class RowStorage {
     private final long rowBytes;
     private final List<Region> regions = new ArrayList<>();
     private final IntArrayList freeRows = new IntArrayList();
-    private final BitSet liveRows = new BitSet();
+    private final RowBits liveRows = new RowBits();
     private long[] baseAddresses;
     private int capacity = INITIAL_CAPACITY;
     private int rowLimit;
@@ -55,7 +54,7 @@ final class RowStorage {
         return capacity * rowBytes;
     }
 
-    BitSet getLiveRows() {
+    RowBits getLiveRows() {
         return liveRows;
     }
 
@@ -72,6 +71,7 @@ final class RowStorage {
                 grow();
             }
             row = rowLimit++;
+            liveRows.ensureCapacity(rowLimit);
         } else {
             row = freeRows.popInt();
             long address = getAddress(row);
@@ -79,12 +79,12 @@ final class RowStorage {
                 Memory.putWord(address, word, 0);
             }
         }
-        liveRows.set(row);
+        liveRows.add(row);
         return row;
     }
 
     void freeRow(int row) {
-        liveRows.clear(row);
+        liveRows.remove(row);
         freeRows.add(row);
     }
 

@@ -24,6 +24,8 @@ public final class RowTable {
     /** The exclusive upper bound of {@linkplain #getPosition positions}. */
     public static final long POSITION_LIMIT = 1L << Integer.SIZE;
 
+    private static final int FREE_SLICE_ROW_COUNT = 1 << 17;
+
     private final String name;
     private final TableLayout layout;
     private final ValuePool pool;
@@ -33,6 +35,7 @@ public final class RowTable {
     private final ChangeTracker tracker;
     private final @Nullable GroupIndex groups;
     private @Nullable UndoLog undoLog;
+    private int releasedRowLimit;
 
     RowTable(StateStore store, String name, TableLayout layout) {
         this.name = name;
@@ -71,7 +74,7 @@ public final class RowTable {
 
     /** Returns whether a row with this id exists. */
     public boolean contains(int row) {
-        return storage.getLiveRows().get(row);
+        return row < storage.getRowLimit() && storage.getLiveRows().contains(row);
     }
 
     public int find(long[] key) {
@@ -192,7 +195,7 @@ public final class RowTable {
 
     /** Returns the lowest row id that is at least {@code fromRow}, or {@link #ABSENT}: the fastest full scan. */
     public int getNextRow(int fromRow) {
-        return storage.getLiveRows().nextSetBit(fromRow);
+        return storage.getLiveRows().findNext(fromRow);
     }
 
     /** Returns a hash of the key that depends only on its content and the table's name, so replicas agree on it. */
@@ -247,13 +250,20 @@ public final class RowTable {
         undoLog = newUndoLog;
     }
 
-    /** Releases the handles and the memory. */
-    void free() {
-        tracker.free();
-        for (int row = getNextRow(0); row != ABSENT; row = getNextRow(row + 1)) {
-            releaseHandles(row);
+    /** Releases the handles of a bounded number of rows of a dropped table, and returns whether it was then freed. */
+    boolean freeSlice() {
+        int limit = (int) Math.min(storage.getRowLimit(), (long) releasedRowLimit + FREE_SLICE_ROW_COUNT);
+        for (; releasedRowLimit < limit; releasedRowLimit++) {
+            if (contains(releasedRowLimit)) {
+                releaseHandles(releasedRowLimit);
+            }
         }
+        if (limit < storage.getRowLimit()) {
+            return false;
+        }
+        tracker.releaseRemovedKeys();
         freeMemory();
+        return true;
     }
 
     /** Frees the memory, after which any access throws instead of reading it. */

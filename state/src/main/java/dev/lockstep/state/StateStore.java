@@ -12,7 +12,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +54,8 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
-    /** Frees a dropped table or log once the horizon has passed {@code timestamp}. */
-    private record DeferredFree(long timestamp, Runnable action) {}
+    /** Frees a dropped table or log, once the horizon has passed {@code timestamp}, by slices until one returns true. */
+    private record DeferredFree(long timestamp, BooleanSupplier slice) {}
 
     /** Creates an empty store. Its memory is freed by {@link #close}, or else when it becomes unreachable. */
     public StateStore(ValuePool pool, MemoryBudget budget) {
@@ -90,9 +90,8 @@ public final class StateStore implements AutoCloseable {
         timestamp = newTimestamp;
         versionedTables.forEach(this::beginUndoStep);
         logs.values().forEach(log -> log.compact(horizon));
-        while (!deferredFrees.isEmpty() && deferredFrees.getFirst().timestamp() < horizon) {
-            deferredFrees.removeFirst().action().run();
-        }
+        deferredFrees.removeIf(
+                free -> free.timestamp() < horizon && free.slice().getAsBoolean());
     }
 
     /** Makes restored content the state at {@code restoredTimestamp}, with no history before it. */
@@ -136,13 +135,13 @@ public final class StateStore implements AutoCloseable {
         return Collections.unmodifiableCollection(tables.values());
     }
 
-    /** Removes a table if it exists. A versioned table stays readable at the timestamps so far, while they are. */
+    /** Removes a table if it exists; later steps free it. A versioned table stays readable at the timestamps so far. */
     public void dropTable(String name) {
         RowTable table = tables.remove(name);
-        if (versionedTables.remove(table)) {
-            deferredFrees.add(new DeferredFree(timestamp, Objects.requireNonNull(table)::free));
-        } else if (table != null) {
-            table.free();
+        if (table != null) {
+            long lastReadableTimestamp = versionedTables.remove(table) ? timestamp : Long.MIN_VALUE;
+            deferredFrees.add(new DeferredFree(
+                    lastReadableTimestamp, () -> !table.getTracker().isCapturing() && table.freeSlice()));
         }
     }
 
@@ -155,7 +154,10 @@ public final class StateStore implements AutoCloseable {
     public void dropLog(String name) {
         ChunkLog log = logs.remove(name);
         if (log != null) {
-            deferredFrees.add(new DeferredFree(timestamp, log::free));
+            deferredFrees.add(new DeferredFree(timestamp, () -> {
+                log.free();
+                return true;
+            }));
         }
     }
 

@@ -8,7 +8,6 @@ import dev.lockstep.core.Words;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public final class TableCapture {
     private final ValuePool pool;
     private final boolean isFull;
     private final int tableRowCount;
-    private final BitSet pendingRows;
+    private final RowBits pendingRows;
     private final LongArrayList removedKeys;
     private final BlockBuffer rowBuffer;
     private final BlockBuffer keyBuffer;
@@ -38,7 +37,7 @@ public final class TableCapture {
      */
     public record Block(boolean isRemoval, byte[] bytes) {}
 
-    TableCapture(RowTable table, ValuePool pool, boolean isFull, BitSet pendingRows, LongArrayList removedKeys) {
+    TableCapture(RowTable table, ValuePool pool, boolean isFull, RowBits pendingRows, LongArrayList removedKeys) {
         this.table = table;
         this.pool = pool;
         this.isFull = isFull;
@@ -85,7 +84,6 @@ public final class TableCapture {
     /** Abandons what was not read, and releases its handles. */
     public void close() {
         table.getTracker().endCapture(this);
-        pendingRows.clear();
         nextRow = -1;
         while (removedKeyOffset < removedKeys.size()) {
             pool.release(removedKeys.getLong(removedKeyOffset++));
@@ -94,37 +92,21 @@ public final class TableCapture {
         keyBuffer.discard();
     }
 
-    void preserveRow(int row) {
-        if (nextRow >= 0 && row >= nextRow && pendingRows.get(row)) {
-            pendingRows.clear(row);
-            rowBuffer.copyRow(table.getAddress(row));
-        }
-    }
-
-    /** Loads what {@link #preserveRow} reads, and returns a meaningless value. */
-    long prefetchFlags(int[] rows, int from, int to) {
-        long checksum = 0;
-        for (int index = from; index < to; index++) {
-            checksum += pendingRows.get(Math.max(0, rows[index])) ? 1 : 0;
-        }
-        return checksum;
-    }
-
-    void preserveAllRows() {
-        while (nextRow >= 0) {
-            copyNextRows();
-        }
+    /** Copies a pending row. */
+    void copyRow(int row) {
+        pendingRows.remove(row);
+        rowBuffer.copyRow(table.getAddress(row));
     }
 
     private void copyNextRows() {
         int[] rows = new int[KeyIndex.BLOCK_SIZE];
         int count = 0;
-        while (count < rows.length && (nextRow = pendingRows.nextSetBit(nextRow)) >= 0) {
+        while (count < rows.length && (nextRow = pendingRows.findNext(nextRow)) >= 0) {
             rows[count++] = nextRow++;
         }
         table.prefetchRows(rows, 0, count);
         for (int index = 0; index < count; index++) {
-            rowBuffer.copyRow(table.getAddress(rows[index]));
+            copyRow(rows[index]);
         }
     }
 

@@ -46,6 +46,7 @@ class RowTableTest {
             assertThat(readByGroups(table, groupCount)).isEqualTo(model.copyRows());
         }
         store.dropTable("t");
+        store.beginStep(1);
         pool.sweep();
         assertThat(pool.getValueCount()).isZero();
     }

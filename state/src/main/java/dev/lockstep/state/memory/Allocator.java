@@ -25,7 +25,7 @@ public final class Allocator implements AutoCloseable {
         this.budget = budget;
     }
 
-    /** Returns zeroed memory that never spills. */
+    /** Returns zeroed memory that does not spill. */
     public long allocate(long sizeBytes) {
         long address = isMapped(sizeBytes) ? HugePagePool.takePage() : Libc.allocateZeroed(sizeBytes);
         sizeByAddress.put(address, sizeBytes);

@@ -5,8 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The limit on one node's native state memory, shared by its shards. Rows allocated beyond it are backed by a file,
- * whose pages the kernel caches and evicts. Hash indexes and undo logs count towards the limit but never spill.
+ * The limit on one node's native state memory, shared by its shards. Rows and indexes beyond it are backed by a file,
+ * whose pages the kernel caches and evicts. Small tables and undo logs count towards the limit but never spill.
  * Thread-safe.
  */
 public final class MemoryBudget implements AutoCloseable {
