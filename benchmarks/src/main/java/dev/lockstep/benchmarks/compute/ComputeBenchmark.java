@@ -1,0 +1,150 @@
+package dev.lockstep.benchmarks.compute;
+
+import com.google.common.collect.Sets;
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.LocalEngine;
+import dev.lockstep.dataflow.Shard;
+import dev.lockstep.optimizer.Optimizer;
+import dev.lockstep.optimizer.relation.Rule;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import dev.lockstep.query.EmbeddedBackend;
+import dev.lockstep.sql.binder.Binder;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
+import java.io.PrintStream;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Measures view maintenance alone, without durability, network or subscribers. The timed work runs from encoded change
+ * segments to encoded, checksummed view deltas: decoding, base tables with their undo logs, exchanges and operators. The
+ * traffic is generated beforehand.
+ */
+public final class ComputeBenchmark {
+    /** 2027-01-01 00:00 UTC. A fixed start makes runs with time windows comparable. */
+    private static final long START_TIMESTAMP = 1_798_761_600_000L;
+
+    private final ComputeOptions options;
+    private final PrintStream log;
+    private final LocalEngine engine;
+    private final EmbeddedBackend backend;
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+
+    private ComputeBenchmark(ComputeOptions options, PrintStream log) {
+        this.options = options;
+        this.log = log;
+        this.engine = new LocalEngine(options.threadCount(), true);
+        this.backend = new EmbeddedBackend(engine, START_TIMESTAMP);
+    }
+
+    /** Loads the workload's data, runs its traffic and checks the views. Progress goes to {@code log}. */
+    public static ComputeReport run(Workload workload, ComputeOptions options, PrintStream log) {
+        ComputeBenchmark benchmark = new ComputeBenchmark(options, log);
+        try (EmbeddedBackend _ = benchmark.backend) {
+            return benchmark.runPhases(workload);
+        }
+    }
+
+    private ComputeReport runPhases(Workload workload) {
+        Catalog catalog = createCatalog(workload);
+        backend.runStep(1, List.of(), catalog);
+        OutputChecker checker = new OutputChecker(catalog);
+        backend.setOutputListener(checker::acceptOutputs);
+        InputGenerator input = new InputGenerator(workload, catalog, options);
+        loadData(input);
+        checker.startCheckingInvariants();
+
+        int warmUpStepCount = options.getWarmUpStepCount();
+        List<InputGenerator.Step> steps =
+                input.generateTraffic(backend.getTimestamp(), warmUpStepCount + options.getMeasuredStepCount());
+        log.printf(
+                "Running %d timestamps of %d transactions on %d threads%n",
+                steps.size(), options.transactionsPerTimestamp(), options.threadCount());
+        steps.subList(0, warmUpStepCount).forEach(this::runStep);
+        measureSteps(steps.subList(warmUpStepCount, steps.size()), checker);
+
+        log.println("Comparing views with their queries");
+        figures.put(
+                "checked_views",
+                checker.compareWithQueries(
+                        backend.openSession(), workload.getPrincipalViewNames(), options.checkDuration()));
+        return new ComputeReport(figures, checker.getFailures());
+    }
+
+    private Catalog createCatalog(Workload workload) {
+        Catalog catalog = backend.getCachedCatalog();
+        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql() + "\n" + workload.getViewsSql())) {
+            catalog = applyDefinition(catalog, parsed);
+        }
+        Set<Rule> rules = Sets.complementOf(options.disabledRules(), Rule.class);
+        return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(Optimizer.optimize(catalog, rules)));
+    }
+
+    private static Catalog applyDefinition(Catalog catalog, ParsedStatement parsed) {
+        if (Binder.bind(catalog, parsed, List.of()).statement() instanceof Statement.ChangeCatalog change) {
+            return Objects.requireNonNullElse(change.catalog(), catalog);
+        }
+        throw new LockstepException(ErrorCode.INVALID_REQUEST, "the workload's schema and views must contain only DDL");
+    }
+
+    private void loadData(InputGenerator input) {
+        log.println("Loading the initial data");
+        long startNanos = System.nanoTime();
+        input.generateLoad(backend.getTimestamp(), this::runStep);
+        figures.put("load_seconds", roundToHundredths((System.nanoTime() - startNanos) / 1e9));
+        figures.put("loaded_state_bytes", getStateBytes());
+    }
+
+    private void measureSteps(List<InputGenerator.Step> steps, OutputChecker checker) {
+        if (options.printsProfile()) {
+            engine.getShards().forEach(Shard::enableProfiling);
+        }
+        OperatorProfile startProfile = OperatorProfile.collect(engine);
+        long startRowCount = checker.getRowCount();
+        long startSizeBytes = checker.getSizeBytes();
+        long[] stepNanos = steps.stream().mapToLong(this::runStep).sorted().toArray();
+        long transactionCount = (long) steps.size() * options.transactionsPerTimestamp();
+        figures.put(
+                "transactions_per_second",
+                Math.round(transactionCount * 1e9 / Arrays.stream(stepNanos).sum()));
+        figures.put("threads", options.threadCount());
+        figures.put("transactions_per_timestamp", options.transactionsPerTimestamp());
+        figures.put("step_p50_ms", roundToHundredths(stepNanos[stepNanos.length / 2] / 1e6));
+        figures.put("step_p99_ms", roundToHundredths(stepNanos[(int) (stepNanos.length * 0.99)] / 1e6));
+        figures.put(
+                "deltas_per_transaction",
+                roundToHundredths((double) (checker.getRowCount() - startRowCount) / transactionCount));
+        figures.put(
+                "output_bytes_per_transaction",
+                roundToHundredths((double) (checker.getSizeBytes() - startSizeBytes) / transactionCount));
+        figures.put("final_state_bytes", getStateBytes());
+        if (options.printsProfile()) {
+            OperatorProfile.collect(engine).print(startProfile, engine.getActiveCatalog(), transactionCount, log);
+        }
+    }
+
+    /** Returns the step's duration in nanoseconds. */
+    private long runStep(InputGenerator.Step step) {
+        long startNanos = System.nanoTime();
+        backend.runStep(step.elapsedMillis(), step.segments(), null);
+        return System.nanoTime() - startNanos;
+    }
+
+    private long getStateBytes() {
+        return engine.getShards().stream()
+                .mapToLong(shard -> shard.getStatistics().sizeBytes())
+                .sum();
+    }
+
+    private static double roundToHundredths(double value) {
+        return Math.round(value * 100) / 100.0;
+    }
+}

@@ -1,0 +1,103 @@
+package dev.lockstep.benchmarks.compute;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import dev.lockstep.benchmarks.workload.TransactionBuffer;
+import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.catalog.Catalog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a workload's transactions into the segments of successive timestamps. */
+final class InputGenerator {
+    private static final int LOAD_SEGMENTS_PER_SHARD = 8;
+
+    private final Workload workload;
+    private final Function<String, TableDefinition> tables;
+    private final ComputeOptions options;
+
+    /** The input of one timestamp, which is {@code elapsedMillis} after the previous one. */
+    record Step(long elapsedMillis, List<ChangeSegment> segments) {}
+
+    InputGenerator(Workload workload, Catalog catalog, ComputeOptions options) {
+        this.workload = workload;
+        this.tables = name -> catalog.getTable(name).definition();
+        this.options = options;
+    }
+
+    /** Passes the initial data to {@code consumer}, generating each step's parts in parallel. */
+    void generateLoad(long timestamp, Consumer<Step> consumer) {
+        int partCount = options.threadCount();
+        List<Iterator<ChangeSegment>> parts = IntStream.range(0, partCount)
+                .mapToObj(part ->
+                        iterateSegments(workload.createLoadGenerator(tables, part, partCount), timestamp * 1000))
+                .toList();
+        while (parts.stream().anyMatch(Iterator::hasNext)) {
+            consumer.accept(new Step(
+                    1,
+                    parts.parallelStream()
+                            .flatMap(part ->
+                                    ImmutableList.copyOf(Iterators.limit(part, LOAD_SEGMENTS_PER_SHARD)).stream())
+                            .toList()));
+        }
+    }
+
+    private static Iterator<ChangeSegment> iterateSegments(TransactionGenerator generator, long nowMicros) {
+        Deque<ChangeSegment> ready = new ArrayDeque<>();
+        TransactionBuffer buffer = new TransactionBuffer(ready::addAll);
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable ChangeSegment computeNext() {
+                boolean hasMore = true;
+                while (ready.isEmpty() && hasMore) {
+                    hasMore = buffer.appendTransaction(generator, nowMicros);
+                }
+                if (!hasMore) {
+                    buffer.flush();
+                }
+                return ready.isEmpty() ? endOfData() : ready.removeFirst();
+            }
+        };
+    }
+
+    /**
+     * Returns the traffic that follows {@code timestamp}. Logical time advances as it would at the workload's peak rate,
+     * and each step's transactions are divided evenly among the shards that decode them.
+     */
+    List<Step> generateTraffic(long timestamp, int stepCount) {
+        double rate = workload.getPeakRate();
+        TransactionGenerator generator = workload.createTrafficGenerator(tables, 0, 1, rate);
+        List<ChangeSegment> segments = new ArrayList<>();
+        TransactionBuffer buffer = new TransactionBuffer(segments::addAll);
+        List<Step> steps = new ArrayList<>();
+        long transactionCount = 0;
+        long elapsedMillis = 0;
+        while (steps.size() < stepCount) {
+            for (int shard = 1; shard <= options.threadCount(); shard++) {
+                long end = (long) options.transactionsPerTimestamp()
+                        * (steps.size() * options.threadCount() + shard)
+                        / options.threadCount();
+                for (; transactionCount < end; transactionCount++) {
+                    buffer.appendTransaction(generator, timestamp * 1000 + (long) (transactionCount * 1e6 / rate));
+                }
+                buffer.flush();
+            }
+            long stepMillis = Math.max(1, (long) (transactionCount * 1e3 / rate) - elapsedMillis);
+            elapsedMillis += stepMillis;
+            steps.add(new Step(stepMillis, List.copyOf(segments)));
+            segments.clear();
+        }
+        return steps;
+    }
+}
