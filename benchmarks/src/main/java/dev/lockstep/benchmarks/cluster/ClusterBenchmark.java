@@ -1,0 +1,182 @@
+package dev.lockstep.benchmarks.cluster;
+
+import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_SECOND;
+
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.client.ClientConfiguration;
+import dev.lockstep.client.LockstepClient;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.HdrHistogram.Histogram;
+
+/** One run of a workload against a cluster: load, warm-up, measurement, and a check of the answers. */
+public final class ClusterBenchmark {
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration CHECK_TIME_BUDGET = Duration.ofSeconds(15);
+
+    private final Workload workload;
+    private final RunOptions options;
+    private final RunObserver observer;
+    private final RunClock clock = new RunClock();
+    private final Failures failures = new Failures();
+    private final LookupDriver lookups = new LookupDriver();
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+
+    public ClusterBenchmark(Workload workload, RunOptions options, RunObserver observer) {
+        this.workload = workload;
+        this.options = options;
+        this.observer = observer;
+    }
+
+    public RunReport run(ClientConfiguration configuration) throws InterruptedException {
+        int feedThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
+        ClientConfiguration base = configuration.withRequestTimeout(QUERY_TIMEOUT);
+        // Separate event loops keep the decoding of feeds from delaying sends and acknowledgments.
+        try (LockstepClient client = LockstepClient.connect(base.withThreadCount(2));
+                LockstepClient feedClient = LockstepClient.connect(base.withThreadCount(feedThreadCount))) {
+            if (!options.isLoaded()) {
+                observer.reportPhase("creating the views and loading the data");
+                DataLoader.loadWorkload(client, workload);
+                figures.put("load_seconds", toSeconds(clock.getNanos()));
+            }
+            return runTraffic(client, feedClient);
+        }
+    }
+
+    private RunReport runTraffic(LockstepClient client, LockstepClient feedClient) throws InterruptedException {
+        // A strict read returns once the workers have applied the whole load.
+        ViewProfile.sampleViews(client, workload.getViewsSql());
+        observer.reportPhase("warming up");
+        TrafficDriver traffic = new TrafficDriver(client, clock, failures);
+        long warmUpEndNanos = clock.getNanos() + options.warmUp().toNanos();
+        traffic.start(workload, options);
+        lookups.start(client, workload, options.lookupRate(), clock);
+        // Traffic fills some views, so their sizes are sampled while it runs.
+        clock.sleepUntil(clock.getNanos() + options.warmUp().toNanos() / 3);
+        List<ViewProfile> views = ViewProfile.sampleViews(client, workload.getViewsSql());
+        SubscriberPool pool =
+                new SubscriberPool(feedClient, workload, views, options.subscriberCount(), clock, failures);
+        figures.put("subscribers", pool.getSubscriberCount());
+        figures.put("connect_seconds", toSeconds(pool.connectAll()));
+        clock.sleepUntil(
+                Math.max(warmUpEndNanos, clock.getNanos() + options.warmUp().toNanos() / 3));
+
+        long startNanos = clock.getNanos();
+        measure(traffic, pool, startNanos);
+        long endNanos = startNanos + options.duration().toNanos();
+        lookups.stop();
+        traffic.stop();
+
+        observer.reportPhase("checking the answers");
+        pool.drainAndDisconnect(client.getHighestTimestamp());
+        // After an outage only the probe has received each timestamp as it was published.
+        List<AlertRecorder> recorders = options.outage() == null
+                ? pool.getAlertRecorders()
+                : pool.getAlertRecorders().subList(0, 1);
+        LatencyAnalysis analysis =
+                new LatencyAnalysis(traffic.getSubmissions(), recorders, startNanos, endNanos, failures);
+        addLatencyFigures(analysis);
+        long maxStallNanos = recorders.stream()
+                .mapToLong(recorder -> recorder.getMaxStallNanos(startNanos, endNanos))
+                .max()
+                .orElseThrow();
+        figures.put("max_stall_ms", toMillis(maxStallNanos / 1000));
+        figures.put("feeds_checked", pool.checkDownstreamTables());
+        figures.put(
+                "views_checked",
+                ViewChecker.checkViews(client, views, workload.getPrincipalViewNames(), CHECK_TIME_BUDGET, failures));
+        return new RunReport(figures, analysis.timeline, failures.getMessages());
+    }
+
+    private void measure(TrafficDriver traffic, SubscriberPool pool, long startNanos) {
+        observer.reportPhase("measuring for " + options.duration().toSeconds() + " s");
+        Map<String, Double> startCpuSeconds = observer.readServerCpuSeconds();
+        long startCount = traffic.getAcknowledgedCount();
+        lookups.beginMeasurement();
+        observer.handleMeasurementStart();
+        CompletableFuture<Map<String, Object>> storms =
+                CompletableFuture.supplyAsync(() -> runStorms(pool, startNanos));
+        long previousCount = startCount;
+        for (long second = 1;
+                second <= options.duration().toSeconds()
+                        && failures.getMessages().isEmpty();
+                second++) {
+            clock.sleepUntil(startNanos + second * NANOS_PER_SECOND);
+            long count = traffic.getAcknowledgedCount();
+            observer.reportProgress(
+                    second, count - previousCount, System.currentTimeMillis() - pool.getPublishedTimestamp());
+            previousCount = count;
+        }
+        double seconds = (double) (clock.getNanos() - startNanos) / NANOS_PER_SECOND;
+        figures.put("offered_transactions_per_second", Math.round(options.rate()));
+        figures.put("transactions_per_second", Math.round((traffic.getAcknowledgedCount() - startCount) / seconds));
+        addCpuFigures(startCpuSeconds, observer.readServerCpuSeconds(), seconds);
+        figures.putAll(storms.join());
+    }
+
+    private Map<String, Object> runStorms(SubscriberPool pool, long startNanos) {
+        Map<String, Object> stormFigures = new LinkedHashMap<>();
+        Duration snapshotStormOffset = options.snapshotStormOffset();
+        if (snapshotStormOffset != null) {
+            clock.sleepUntil(startNanos + snapshotStormOffset.toNanos());
+            stormFigures.put("snapshot_storm_seconds", toSeconds(pool.addDashboards(options.subscriberCount() / 5)));
+        }
+        RunOptions.Outage outage = options.outage();
+        if (outage != null) {
+            clock.sleepUntil(startNanos + outage.offset().toNanos());
+            stormFigures.put(
+                    "reconnect_seconds",
+                    toSeconds(pool.interruptAll(outage.length().toNanos())));
+        }
+        return stormFigures;
+    }
+
+    private void addCpuFigures(
+            Map<String, Double> startSeconds, Map<String, Double> endSeconds, double elapsedSeconds) {
+        Map<String, Double> coresByRole = new TreeMap<>();
+        endSeconds.forEach((role, seconds) -> coresByRole.put(
+                role, roundToHundredths((seconds - startSeconds.getOrDefault(role, 0.0)) / elapsedSeconds)));
+        if (!coresByRole.isEmpty()) {
+            figures.put(
+                    "server_cores",
+                    roundToHundredths(coresByRole.values().stream()
+                            .mapToDouble(Double::doubleValue)
+                            .sum()));
+            figures.put("server_cores_by_role", coresByRole);
+        }
+    }
+
+    private void addLatencyFigures(LatencyAnalysis analysis) {
+        addPercentile("visible_p50_ms", analysis.visibleBetweenSettlements, 50);
+        addPercentile("visible_p99_ms", analysis.visibleBetweenSettlements, 99);
+        addPercentile("visible_p99_with_settlements_ms", analysis.visible, 99);
+        addPercentile("visible_max_ms", analysis.visible, 100);
+        addPercentile("visible_after_acknowledgment_p99_ms", analysis.visibleAfterAcknowledgment, 99);
+        addPercentile("acknowledgment_p99_ms", analysis.acknowledgment, 99);
+        addPercentile("settlement_visible_max_ms", analysis.settlement, 100);
+        addPercentile("lookup_p99_ms", lookups.getLatencies(), 99);
+        figures.put("failed_lookups", lookups.getFailureCount());
+    }
+
+    private void addPercentile(String name, Histogram microseconds, double percentile) {
+        if (microseconds.getTotalCount() > 0) {
+            figures.put(name, toMillis(microseconds.getValueAtPercentile(percentile)));
+        }
+    }
+
+    private static double toMillis(long microseconds) {
+        return Math.round(microseconds / 100.0) / 10.0;
+    }
+
+    private static double toSeconds(long nanos) {
+        return roundToHundredths((double) nanos / NANOS_PER_SECOND);
+    }
+
+    private static double roundToHundredths(double value) {
+        return Math.round(value * 100) / 100.0;
+    }
+}

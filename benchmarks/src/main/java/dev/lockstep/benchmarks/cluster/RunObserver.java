@@ -1,0 +1,21 @@
+package dev.lockstep.benchmarks.cluster;
+
+import java.util.Map;
+
+/** What a run needs from, and tells, the program that starts it. */
+public interface RunObserver {
+    /** Returns the CPU seconds that the servers have used so far, by role; empty if they are not known. */
+    Map<String, Double> readServerCpuSeconds();
+
+    void reportPhase(String description);
+
+    /** Called when the warm-up has ended. */
+    void handleMeasurementStart();
+
+    /**
+     * Called once a second during the measurement.
+     *
+     * @param visibleLagMillis the age of the newest timestamp that a subscriber has received
+     */
+    void reportProgress(long elapsedSeconds, long transactionsPerSecond, long visibleLagMillis);
+}

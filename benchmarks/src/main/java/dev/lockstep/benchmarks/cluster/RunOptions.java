@@ -1,0 +1,29 @@
+package dev.lockstep.benchmarks.cluster;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one run against a cluster.
+ *
+ * @param rate transactions per second from all producers
+ * @param warmUp traffic before the measurement, during which the subscribers connect
+ * @param settlementChangeCount the size of the large transaction that is sent every 10 s, or 0 for none
+ * @param isLoaded whether the cluster already holds the schema, views and initial data
+ * @param outage when, during the measurement, all subscribers disconnect; null for never
+ * @param snapshotStormOffset when, during the measurement, a fifth more subscribers connect at once; null for never
+ */
+public record RunOptions(
+        double rate,
+        Duration warmUp,
+        Duration duration,
+        int producerCount,
+        int subscriberCount,
+        double lookupRate,
+        int settlementChangeCount,
+        boolean isLoaded,
+        @Nullable Outage outage,
+        @Nullable Duration snapshotStormOffset) {
+    /** All subscribers disconnect at {@code offset}, and resume from their cursors {@code length} later. */
+    public record Outage(Duration offset, Duration length) {}
+}

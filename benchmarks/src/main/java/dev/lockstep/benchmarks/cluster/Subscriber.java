@@ -1,0 +1,64 @@
+package dev.lockstep.benchmarks.cluster;
+
+import dev.lockstep.client.ChangeEvent;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Subscription;
+import dev.lockstep.client.SubscriptionRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One feed of a run. It checks the order of timestamps, and can disconnect and later resume from its cursor. */
+final class Subscriber {
+    private final SubscriptionRequest request;
+    private final Consumer<ChangeEvent> handler;
+    private final Failures failures;
+    private @Nullable Subscription subscription;
+    private int connectionNumber;
+    private volatile long cursor;
+
+    /** {@code handler} runs under this object's lock, and never after {@link #disconnect}. */
+    Subscriber(SubscriptionRequest request, Consumer<ChangeEvent> handler, Failures failures) {
+        this.request = request;
+        this.handler = handler;
+        this.failures = failures;
+    }
+
+    /** Returns the timestamp of the last event, or 0 before the snapshot. */
+    long getCursor() {
+        return cursor;
+    }
+
+    synchronized void connect(LockstepClient client) {
+        int number = ++connectionNumber;
+        subscription = client.subscribe(
+                cursor == 0 ? request : request.withCursor(cursor), event -> handleEvent(number, event));
+        subscription.getCompletion().exceptionally(failure -> {
+            failures.addFailure("the feed of %s failed: %s", request.viewNames(), failure);
+            return null;
+        });
+    }
+
+    synchronized void disconnect() {
+        connectionNumber++;
+        if (subscription != null) {
+            subscription.close();
+            subscription = null;
+        }
+    }
+
+    private synchronized void handleEvent(int number, ChangeEvent event) {
+        if (number != connectionNumber) {
+            return;
+        }
+        if (event.getTimestamp() <= cursor || event.isSnapshot() != (cursor == 0)) {
+            failures.addFailure(
+                    "the feed of %s went from timestamp=%d to %d with isSnapshot=%b",
+                    request.viewNames(), cursor, event.getTimestamp(), event.isSnapshot());
+        }
+        if (!event.getErrors().isEmpty()) {
+            failures.addFailure("views are in error at timestamp=%d: %s", event.getTimestamp(), event.getErrors());
+        }
+        handler.accept(event);
+        cursor = event.getTimestamp();
+    }
+}

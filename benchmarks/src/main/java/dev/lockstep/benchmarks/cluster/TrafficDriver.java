@@ -1,0 +1,163 @@
+package dev.lockstep.benchmarks.cluster;
+
+import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_MILLI;
+import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_SECOND;
+
+import dev.lockstep.benchmarks.workload.TransactionBuffer;
+import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Producer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Sends open-loop traffic: every transaction has a scheduled time that does not depend on the cluster's speed, and
+ * latencies count from it. Each producer sends the transactions that are due once per tick.
+ */
+final class TrafficDriver {
+    private static final long TICK_NANOS = 5 * NANOS_PER_MILLI;
+    private static final long SETTLEMENT_PERIOD_NANOS = 10 * NANOS_PER_SECOND;
+
+    private final LockstepClient client;
+    private final RunClock clock;
+    private final Failures failures;
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+    private final AtomicLong acknowledgedCount = new AtomicLong();
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean isStopped;
+
+    TrafficDriver(LockstepClient client, RunClock clock, Failures failures) {
+        this.client = client;
+        this.clock = clock;
+        this.failures = failures;
+    }
+
+    void start(Workload workload, RunOptions options) {
+        int count = options.rate() > 0 ? options.producerCount() : 0;
+        List<TransactionGenerator> generators = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            generators.add(workload.createTrafficGenerator(client::getTable, index, count, options.rate()));
+        }
+        for (int index = 0; index < count; index++) {
+            TransactionGenerator generator = generators.get(index);
+            long startNanos = clock.getNanos() + TICK_NANOS * index / count;
+            double spacingNanos = NANOS_PER_SECOND * count / options.rate();
+            startProducer(producer -> new Sender(producer, startNanos, spacingNanos).sendAll(generator));
+        }
+        TransactionGenerator settlements = options.settlementChangeCount() > 0 && count > 0
+                ? workload.createSettlementGenerator(client::getTable, options.settlementChangeCount())
+                : null;
+        if (settlements != null) {
+            startProducer(producer -> sendSettlements(producer, settlements));
+        }
+    }
+
+    /** Stops sending, and waits until everything that was sent is acknowledged. */
+    void stop() throws InterruptedException {
+        isStopped = true;
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    long getAcknowledgedCount() {
+        return acknowledgedCount.get();
+    }
+
+    List<Submission> getSubmissions() {
+        return List.copyOf(submissions);
+    }
+
+    private void startProducer(Consumer<Producer> body) {
+        threads.add(Thread.ofPlatform()
+                .daemon()
+                .name("producer-" + threads.size())
+                .start(() -> {
+                    try (Producer producer = DataLoader.createProducer(client)) {
+                        body.accept(producer);
+                    } catch (RuntimeException failure) {
+                        failures.addFailure("a producer failed: %s", failure);
+                    }
+                }));
+    }
+
+    private void sendSettlements(Producer producer, TransactionGenerator generator) {
+        for (long dueNanos = clock.getNanos() + SETTLEMENT_PERIOD_NANOS / 2; ; dueNanos += SETTLEMENT_PERIOD_NANOS) {
+            List<ChangeSegment> chunks = new ArrayList<>();
+            TransactionBuffer buffer = new TransactionBuffer(chunks::addAll);
+            buffer.appendTransaction(generator, clock.toEpochMicros(dueNanos));
+            buffer.flush();
+            while (!isStopped && clock.getNanos() < dueNanos) {
+                clock.sleepUntil(Math.min(dueNanos, clock.getNanos() + 100 * NANOS_PER_MILLI));
+            }
+            if (isStopped) {
+                return;
+            }
+            submit(producer, chunks, dueNanos, 0, true);
+        }
+    }
+
+    private int submit(
+            Producer producer,
+            List<ChangeSegment> segments,
+            long scheduledNanos,
+            double spacingNanos,
+            boolean isSettlement) {
+        int count = segments.getLast().getTransactionCount();
+        var commit = DataLoader.submitSegments(producer, segments);
+        long sentNanos = clock.getNanos();
+        commit.thenAccept(result -> {
+            submissions.add(new Submission(
+                    scheduledNanos,
+                    spacingNanos,
+                    count,
+                    sentNanos,
+                    clock.getNanos(),
+                    result.timestamp(),
+                    isSettlement));
+            acknowledgedCount.addAndGet(count);
+        });
+        return count;
+    }
+
+    /** One producer's schedule. */
+    private final class Sender {
+        private final long startNanos;
+        private final double spacingNanos;
+        private final TransactionBuffer buffer;
+        private long submittedCount;
+
+        Sender(Producer producer, long startNanos, double spacingNanos) {
+            this.startNanos = startNanos;
+            this.spacingNanos = spacingNanos;
+            buffer = new TransactionBuffer(segments -> submittedCount +=
+                    submit(producer, segments, getScheduledNanos(submittedCount), spacingNanos, false));
+        }
+
+        void sendAll(TransactionGenerator generator) {
+            long generatedCount = 0;
+            boolean hasMore = true;
+            for (long tickNanos = startNanos; hasMore && !isStopped; tickNanos += TICK_NANOS) {
+                clock.sleepUntil(tickNanos);
+                long nowNanos = clock.getNanos();
+                for (long dueNanos;
+                        hasMore && !isStopped && (dueNanos = getScheduledNanos(generatedCount)) <= nowNanos;
+                        generatedCount++) {
+                    hasMore = buffer.appendTransaction(generator, clock.toEpochMicros(dueNanos));
+                }
+                buffer.flush();
+                tickNanos += (nowNanos - tickNanos) / TICK_NANOS * TICK_NANOS;
+            }
+        }
+
+        private long getScheduledNanos(long transactionIndex) {
+            return startNanos + (long) (transactionIndex * spacingNanos);
+        }
+    }
+}

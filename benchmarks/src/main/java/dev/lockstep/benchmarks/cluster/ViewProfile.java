@@ -1,0 +1,81 @@
+package dev.lockstep.benchmarks.cluster;
+
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.QueryOptions;
+import dev.lockstep.client.Rows;
+import dev.lockstep.core.Column;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A materialized view and a sample of its rows, from which subscriptions are chosen.
+ *
+ * @param sampledRowCount the number of rows, up to {@link #SAMPLE_ROW_COUNT}
+ * @param firstColumnValues the distinct values of the first column in the sample
+ */
+record ViewProfile(String name, String query, Column firstColumn, int sampledRowCount, List<Object> firstColumnValues) {
+    private static final int SAMPLE_ROW_COUNT = 25_000;
+    private static final int MAX_UNFILTERED_ROW_COUNT = 200;
+    private static final Pattern DEFINITION = Pattern.compile(
+            "CREATE\\s+MATERIALIZED\\s+VIEW\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?(\\w+)\\s+(?:WITH\\s*\\([^)]*\\)\\s*)?AS\\s+(.*)",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+    static List<ViewProfile> sampleViews(LockstepClient client, String viewsSql) {
+        List<String> names = new ArrayList<>();
+        List<String> definitions = new ArrayList<>();
+        for (ParsedStatement statement : SqlParser.parse(viewsSql)) {
+            Matcher matcher = DEFINITION.matcher(statement.text());
+            if (matcher.find()) {
+                names.add(matcher.group(1).toLowerCase(Locale.ROOT));
+                definitions.add(matcher.group(2));
+            }
+        }
+        List<String> queries = names.stream()
+                .map(name -> "SELECT * FROM " + name + " LIMIT " + SAMPLE_ROW_COUNT)
+                .toList();
+        List<Rows> samples = client.query(queries, QueryOptions.STRICT).results();
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> fromSample(names.get(index), definitions.get(index), samples.get(index)))
+                .toList();
+    }
+
+    /** Returns whether the view may have too many rows for a subscriber to hold. */
+    boolean isLarge() {
+        return sampledRowCount == SAMPLE_ROW_COUNT;
+    }
+
+    boolean isInvariant() {
+        return name.startsWith("invariant_");
+    }
+
+    /** Returns a predicate on one value of the first column, or null if a dashboard shows the whole view. */
+    @Nullable
+    String drawFilter(RandomGenerator random) {
+        if (sampledRowCount <= MAX_UNFILTERED_ROW_COUNT || firstColumnValues.isEmpty()) {
+            return null;
+        }
+        Object value = firstColumnValues.get(random.nextInt(firstColumnValues.size()));
+        return "\"%s\" = '%s'"
+                .formatted(
+                        firstColumn.name().replace("\"", "\"\""),
+                        value.toString().replace("'", "''"));
+    }
+
+    private static ViewProfile fromSample(String name, String query, Rows sample) {
+        List<Object> values = IntStream.range(0, sample.getRowCount())
+                .mapToObj(row -> sample.getValue(row, 0))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return new ViewProfile(name, query, sample.getColumns().getFirst(), sample.getRowCount(), values);
+    }
+}

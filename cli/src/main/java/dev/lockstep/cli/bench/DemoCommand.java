@@ -1,0 +1,91 @@
+package dev.lockstep.cli.bench;
+
+import dev.lockstep.benchmarks.cluster.ClusterBenchmark;
+import dev.lockstep.benchmarks.cluster.RunOptions;
+import dev.lockstep.benchmarks.cluster.RunReport;
+import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
+import dev.lockstep.cli.cluster.StatusPrinter;
+import dev.lockstep.cli.options.LocalClusterOptions;
+import dev.lockstep.client.ClientConfiguration;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.QueryOptions;
+import dev.lockstep.server.local.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lockstep demo}. */
+@Command(name = "demo", description = "Run the treasury workload on a temporary local cluster, and show live totals.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final Duration WARM_UP = Duration.ofSeconds(3);
+    private static final int PRODUCER_COUNT = 4;
+    private static final int SUBSCRIBER_COUNT = 100;
+    private static final int LOOKUP_RATE = 20;
+    private static final int SETTLEMENT_CHANGE_COUNT = 20_000;
+    private static final List<String> QUERIES = List.of(
+            "SELECT total FROM total_by_currency WHERE currency = 'EUR'",
+            "SELECT coalesce(sum(inflow), 0) FROM branch_flow_card WHERE currency = 'EUR'");
+
+    @Option(
+            names = "--duration",
+            description = "How long to run before checking the answers. Ctrl-C stops earlier.",
+            defaultValue = "1h")
+    private Duration duration = Duration.ZERO;
+
+    @Option(names = "--scale", description = "1 is 40 million accounts and 300,000 transactions/s.")
+    private double scale = 0.005;
+
+    @Mixin
+    private final LocalClusterOptions clusterOptions = new LocalClusterOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        System.err.println("starting a local cluster...");
+        try (TemporaryCluster temporary = TemporaryCluster.start(clusterOptions);
+                LockstepClient client =
+                        LockstepClient.connect(temporary.getCluster().getClientUrl())) {
+            LocalCluster cluster = temporary.getCluster();
+            StatusPrinter.printConnectionHelp(cluster);
+            System.out.printf(
+                    "Kill any node that 'bin/lockstep cluster status --data-directory %s' lists: the total holds.%n",
+                    cluster.getDirectory().path());
+            TreasuryWorkload workload = new TreasuryWorkload(scale, 1);
+            RunOptions options = new RunOptions(
+                    workload.getPeakRate(),
+                    WARM_UP,
+                    duration,
+                    PRODUCER_COUNT,
+                    SUBSCRIBER_COUNT,
+                    LOOKUP_RATE,
+                    SETTLEMENT_CHANGE_COUNT,
+                    false,
+                    null,
+                    null);
+            ConsoleObserver observer = new ConsoleObserver(cluster, List.of()) {
+                @Override
+                String describeState() {
+                    return describeTotals(client);
+                }
+            };
+            RunReport report = new ClusterBenchmark(workload, options, observer)
+                    .run(ClientConfiguration.fromUrl(cluster.getClientUrl()));
+            return ReportPrinter.printReport(report.figures(), report.failures(), false);
+        }
+    }
+
+    private static String describeTotals(LockstepClient client) {
+        return client.queryAsync(QUERIES, QueryOptions.STRICT)
+                .thenApply(result -> "  EUR total %s  card inflow %s"
+                        .formatted(
+                                result.results().getFirst().getValue(0, 0),
+                                result.results().getLast().getValue(0, 0)))
+                .orTimeout(900, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> "  waiting for the cluster")
+                .join();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.lockstep.cli.cluster;
+
+import dev.lockstep.cli.options.AccessOptions;
+import dev.lockstep.cli.options.JsonPrinter;
+import dev.lockstep.cli.options.LocalClusterOptions;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.server.AdminClient;
+import dev.lockstep.server.StatusReport;
+import dev.lockstep.server.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lockstep cluster}. */
+@Command(name = "cluster", description = "Start, inspect, drain and stop clusters.")
+public final class ClusterCommand {
+    private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** A local cluster by its directory, or any cluster by its sequencers. */
+    static final class Target {
+        @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "A local cluster's directory.")
+        private @Nullable Path dataDirectory;
+
+        @Mixin
+        private final AccessOptions access = new AccessOptions();
+
+        @Nullable
+        LocalCluster findLocalCluster() {
+            if (access.hasSequencers() == (dataDirectory != null)) {
+                throw new LockstepException(
+                        ErrorCode.INVALID_PARAMETER_VALUE, "give either --data-directory or --join");
+            }
+            return dataDirectory == null ? null : new LocalCluster(dataDirectory);
+        }
+    }
+
+    @Command(name = "start", description = "Start a local cluster, or those of its nodes that are not running.")
+    void startCluster(
+            @Option(names = "--data-directory", paramLabel = "DIRECTORY", required = true) Path dataDirectory,
+            @Mixin LocalClusterOptions options)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = new LocalCluster(dataDirectory);
+        options.startCluster(cluster);
+        System.out.printf(
+                "The cluster is serving, with %d nodes.%n", cluster.getNodes().size());
+        StatusPrinter.printConnectionHelp(cluster);
+    }
+
+    @Command(name = "stop", description = "Stop a local cluster. Its data stays.")
+    void stopCluster(@Option(names = "--data-directory", paramLabel = "DIRECTORY", required = true) Path dataDirectory)
+            throws IOException, InterruptedException {
+        new LocalCluster(dataDirectory).stop();
+    }
+
+    @Command(name = "status", description = "Show every node, and the one that holds back the frontier.")
+    void printStatus(@Mixin Target target, @Option(names = "--json", description = "Print JSON.") boolean isJson)
+            throws IOException {
+        LocalCluster cluster = target.findLocalCluster();
+        StatusReport report = cluster != null
+                ? StatusReport.fetchLocalStatus(cluster)
+                : StatusReport.fetchRemoteStatus(target.access.createAccess());
+        if (isJson) {
+            Map<String, @Nullable Object> fields = new LinkedHashMap<>(report.getClusterFields());
+            fields.put("nodes", report.getNodes());
+            JsonPrinter.printJson(fields);
+        } else {
+            StatusPrinter.printStatus(report);
+        }
+    }
+
+    @Command(name = "drain", description = "Move a node's data to the others and wait. A local node is then removed.")
+    void drainNode(
+            @Mixin Target target,
+            @Parameters(paramLabel = "NODE", description = "The node's id or address.") String nodeName)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = target.findLocalCluster();
+        try (AdminClient client =
+                new AdminClient(cluster != null ? cluster.getAccess() : target.access.createAccess())) {
+            NodeStatus node = client.findNode(nodeName);
+            while (!client.drainNode(node)) {
+                Thread.sleep(DRAIN_POLL_INTERVAL);
+            }
+            if (cluster != null) {
+                cluster.removeNode(node.address());
+            }
+            System.out.printf("%s is drained and %s.%n", nodeName, cluster != null ? "removed" : "may be stopped");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.lockstep.cli.node;
+
+import dev.lockstep.cli.options.AccessOptions;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.server.ClusterAccess;
+import dev.lockstep.server.Node;
+import dev.lockstep.transport.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lockstep node}. */
+@Command(
+        name = "node",
+        sortOptions = false,
+        defaultValueProvider = ConfigurationFile.class,
+        description = "Run one node in the foreground.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final int DEFAULT_PORT = 7400;
+
+    @Option(
+            names = ConfigurationFile.OPTION_NAME,
+            paramLabel = "FILE",
+            description = "A file of name=value lines, with these options' names. The command line overrides it.")
+    @Nullable
+    Path configurationFile;
+
+    @Option(names = "--role", description = "sequencer, log, worker or gateway.")
+    private @Nullable NodeRole role;
+
+    @Mixin
+    private final AccessOptions accessOptions = new AccessOptions();
+
+    @Option(
+            names = "--address",
+            paramLabel = "HOST:PORT",
+            description = "How other nodes reach this one; its identity. Default: the host name and port "
+                    + DEFAULT_PORT + ".")
+    private @Nullable Address address;
+
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST",
+            description = "The interface to listen on. Default: all, or loopback for a loopback address.")
+    private @Nullable String bindHost;
+
+    @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "The node's files.")
+    private Path dataDirectory = Path.of("data");
+
+    @Option(names = "--name", description = "A label for operators. Default: the address.")
+    private @Nullable String name;
+
+    @Option(names = "--zone", description = "Copies and replicas go to different zones where possible.")
+    private String zone = "";
+
+    @Option(
+            names = "--machine",
+            description = "Copies and replicas go to different machines. Default: the address's host.")
+    private @Nullable String machine;
+
+    @Mixin
+    private final RoleOptions roleOptions = new RoleOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (role == null) {
+            throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "--role is required");
+        }
+        ClusterAccess access = accessOptions.createAccess();
+        Address ownAddress = address != null
+                ? address
+                : new Address(InetAddress.getLocalHost().getHostName(), DEFAULT_PORT);
+        boolean isLoopback =
+                ownAddress.host().equals("localhost") || ownAddress.host().startsWith("127.");
+        Node.start(
+                new NodeDescriptor(
+                        Objects.requireNonNullElse(name, ownAddress.toString()),
+                        role,
+                        zone,
+                        Objects.requireNonNullElse(machine, ownAddress.host())),
+                access.createNodeOptions(
+                        ownAddress,
+                        Objects.requireNonNullElse(bindHost, isLoopback ? ownAddress.host() : "0.0.0.0"),
+                        dataDirectory),
+                access.sequencers(),
+                roleOptions.createSettings(role, access.sequencers(), dataDirectory, accessOptions));
+        Thread.currentThread().join();
+        return 0;
+    }
+}

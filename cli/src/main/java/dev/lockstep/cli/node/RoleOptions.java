@@ -1,0 +1,143 @@
+package dev.lockstep.cli.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.lockstep.cli.options.AccessOptions;
+import dev.lockstep.cli.options.SizeConverter;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.server.RoleSettings;
+import dev.lockstep.server.Secrets;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.WorkerConfiguration;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The options of {@code lockstep node} that concern one role. Other roles ignore them, so that nodes can share a file. */
+final class RoleOptions {
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Worker: shard threads. Gateway: network threads. Default: the cores, less one in eight.")
+    private @Nullable Integer threadCount;
+
+    @Option(
+            names = "--memory-budget",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Worker: state beyond this goes to disk. Default: half of the memory.")
+    private @Nullable Long memoryBudgetBytes;
+
+    @Option(names = "--spare", description = "Worker: only replace failed workers.")
+    private boolean isSpare;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Sequencer: workers in each replica group.")
+    private int replicaCount = CoordinatorConfiguration.DEFAULT.replicaCount();
+
+    @Option(
+            names = "--initial-workers",
+            paramLabel = "N",
+            description = "Sequencer: a new cluster waits for this many workers; 0 takes those that have joined.")
+    private int initialWorkerCount;
+
+    @Option(names = "--log-copies", paramLabel = "N", description = "Sequencer: copies of all stored data.")
+    private int logCopyCount = 3;
+
+    @Option(
+            names = "--timestamp-interval",
+            paramLabel = "DURATION",
+            description = "Sequencer: the shortest time between timestamps. Longer saves CPU and adds latency.")
+    private @Nullable Duration timestampInterval;
+
+    @Option(
+            names = "--checkpoint-interval",
+            paramLabel = "DURATION",
+            description = "Sequencer: the time between checkpoints.")
+    private @Nullable Duration checkpointInterval;
+
+    @Option(names = "--replace", paramLabel = "HOST:PORT", description = "Sequencer: take over from this dead member.")
+    private @Nullable Address replacedMember;
+
+    @Option(names = "--sql-port", paramLabel = "PORT", description = "Gateway: the PostgreSQL protocol.")
+    private int sqlPort = 7432;
+
+    @Option(names = "--http-port", paramLabel = "PORT", description = "Gateway: HTTP and the web console.")
+    private int httpPort = 7480;
+
+    @Option(names = "--client-port", paramLabel = "PORT", description = "Gateway: the Java client's protocol.")
+    private int clientPort = 7402;
+
+    @Option(names = "--max-connections", paramLabel = "N", description = "Gateway: the limit for each port.")
+    private int maxConnectionCount = 10_000;
+
+    @Option(
+            names = "--allowed-origins",
+            split = ",",
+            paramLabel = "ORIGIN",
+            showDefaultValue = Visibility.NEVER,
+            description = "Gateway: other sites whose pages may call the HTTP interface.")
+    private List<String> allowedOrigins = new ArrayList<>();
+
+    @Option(
+            names = "--password-file",
+            paramLabel = "FILE",
+            description = "Gateway: a new cluster's administrator password. Default: 'password' in --certificates.")
+    private @Nullable Path passwordFile;
+
+    RoleSettings createSettings(NodeRole role, List<Address> sequencers, Path dataDirectory, AccessOptions access)
+            throws IOException {
+        return switch (role) {
+            case SEQUENCER -> createSequencerSettings(sequencers);
+            case LOG -> new RoleSettings.Log();
+            case WORKER -> {
+                MemoryBudget budget =
+                        MemoryBudget.create(getMemoryBudgetBytes(), Files.createDirectories(dataDirectory));
+                yield new RoleSettings.Worker(WorkerConfiguration.createDefault(getThreadCount(), budget)
+                        .withSpare(isSpare));
+            }
+            case GATEWAY ->
+                new RoleSettings.Gateway(
+                        sqlPort,
+                        httpPort,
+                        clientPort,
+                        getThreadCount(),
+                        maxConnectionCount,
+                        access.readSecret(passwordFile, Secrets.PASSWORD_FILE, "--password-file"),
+                        allowedOrigins);
+        };
+    }
+
+    private RoleSettings createSequencerSettings(List<Address> members) {
+        SequencerConfiguration sequencer = SequencerConfiguration.createDefault(members)
+                .withLogCopyCount(logCopyCount)
+                .withReplacedMember(replacedMember);
+        CoordinatorConfiguration coordinator = CoordinatorConfiguration.DEFAULT
+                .withReplicaCount(replicaCount)
+                .withInitialWorkerCount(initialWorkerCount);
+        return new RoleSettings.Sequencer(
+                timestampInterval == null ? sequencer : sequencer.withTimestampInterval(timestampInterval),
+                checkpointInterval == null ? coordinator : coordinator.withCheckpointInterval(checkpointInterval));
+    }
+
+    private int getThreadCount() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return threadCount != null ? threadCount : coreCount - coreCount / 8;
+    }
+
+    private long getMemoryBudgetBytes() {
+        return memoryBudgetBytes != null
+                ? memoryBudgetBytes
+                : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                                .getTotalMemorySize()
+                        / 2;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.lockstep.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine.Model.CommandSpec;
+
+final class CommandLineTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void takesNodeOptionsFromAFileUnlessTheCommandLineGivesThem() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("node.properties"),
+                "zone = east \r\nmemory-budget=2g\ntimestamp-interval=50ms\nthreads=2\n");
+        CommandSpec node = Main.createCommandLine()
+                .parseArgs("node", "--threads", "3", "--config", file.toString())
+                .subcommand()
+                .commandSpec();
+
+        assertThat(node.findOption("--zone").<String>getValue()).isEqualTo("east");
+        assertThat(node.findOption("--memory-budget").<Long>getValue()).isEqualTo(2L << 30);
+        assertThat(node.findOption("--timestamp-interval").<Duration>getValue()).isEqualTo(Duration.ofMillis(50));
+        assertThat(node.findOption("--threads").<Integer>getValue()).isEqualTo(3);
+    }
+
+    @Test
+    void namesAnUnknownOptionOfTheFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.properties"), "thread=2\n");
+        assertThat(runFailingCommand("node", "--config", file.toString())).contains("Unknown option 'thread'");
+    }
+
+    @Test
+    void reportsUserErrorsWithoutAStackTrace() {
+        assertThat(runFailingCommand("cluster", "status", "--data-directory", directory.toString()))
+                .contains("holds no cluster")
+                .doesNotContain("\tat ");
+        assertThat(runFailingCommand("cluster", "start", "--data-directory", directory.toString(), "--workers", "0"))
+                .contains("worker count=0");
+        assertThat(runFailingCommand("bench", "--duration", "soon")).contains("'soon' is not a duration");
+    }
+
+    private static String runFailingCommand(String... arguments) {
+        StringWriter errors = new StringWriter();
+        assertThat(Main.createCommandLine()
+                        .setErr(new PrintWriter(errors, true))
+                        .execute(arguments))
+                .isNotZero();
+        return errors.toString();
+    }
+}

@@ -1,0 +1,99 @@
+package dev.lockstep.server;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.runtime.NodeEnvironment;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Blocking administrative calls to a cluster's sequencer leader. */
+public final class AdminClient implements AutoCloseable {
+    private static final String LOOPBACK_HOST = "127.0.0.1";
+
+    private final NodeEnvironment environment;
+    private final SequencerClient sequencers;
+    private final CoordinatorClient coordinator;
+
+    public AdminClient(ClusterAccess access) throws IOException {
+        environment = NodeEnvironment.start(
+                access.createNodeOptions(new Address(LOOPBACK_HOST, 0), LOOPBACK_HOST, null),
+                new SimpleMeterRegistry());
+        Messenger messenger =
+                environment.callOnEventLoop(() -> new Messenger(environment)).join();
+        sequencers = environment
+                .callOnEventLoop(() -> new SequencerClient(messenger, access.sequencers()))
+                .join();
+        coordinator = environment
+                .callOnEventLoop(() -> new CoordinatorClient(messenger, sequencers))
+                .join();
+    }
+
+    public ClusterStatus fetchClusterStatus() {
+        return call(sequencers::getClusterStatus);
+    }
+
+    public WorkerClusterStatus fetchWorkerStatus() {
+        return call(coordinator::getClusterStatus);
+    }
+
+    /** Returns the node with this name or {@code HOST:PORT}. */
+    public NodeStatus findNode(String nameOrAddress) {
+        return fetchClusterStatus().nodes().stream()
+                .filter(node -> node.descriptor().name().equals(nameOrAddress)
+                        || node.address().toString().equals(nameOrAddress))
+                .findFirst()
+                .orElseThrow(() -> LockstepException.format(
+                        ErrorCode.UNDEFINED_OBJECT, "the cluster has no node \"%s\"", nameOrAddress));
+    }
+
+    /** Starts moving a node's data to the others, and returns whether it may be stopped. It is idempotent. */
+    public boolean drainNode(NodeStatus node) {
+        Address address = node.address();
+        return switch (node.descriptor().role()) {
+            case WORKER -> {
+                call(() -> coordinator.setDraining(address, true));
+                WorkerClusterStatus.Worker worker = fetchWorkerStatus().findWorker(address);
+                yield worker != null && worker.state() == WorkerClusterStatus.State.DRAINED;
+            }
+            case LOG -> {
+                call(() -> sequencers.drainLogNode(address));
+                yield findNode(address.toString()).state() == NodeStatus.State.DRAINED;
+            }
+            case GATEWAY -> true;
+            case SEQUENCER ->
+                throw LockstepException.format(
+                        ErrorCode.INVALID_REQUEST,
+                        "%s cannot be drained; start a new sequencer with --replace %s",
+                        NodeRole.SEQUENCER,
+                        address);
+        };
+    }
+
+    @Override
+    public void close() throws IOException {
+        environment.close();
+    }
+
+    private <T> T call(Supplier<CompletableFuture<T>> request) {
+        try {
+            return environment
+                    .callOnEventLoop(request)
+                    .thenCompose(Function.identity())
+                    .join();
+        } catch (CompletionException failure) {
+            throw LockstepException.from(failure);
+        }
+    }
+}

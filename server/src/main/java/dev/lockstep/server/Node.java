@@ -1,0 +1,62 @@
+package dev.lockstep.server;
+
+import dev.lockstep.sequencer.LogService;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.runtime.NodeEnvironment;
+import dev.lockstep.transport.runtime.NodeOptions;
+import dev.lockstep.worker.WorkerNode;
+import dev.lockstep.worker.coordinator.WorkerCoordinator;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the components of one role in this process. A node has no shutdown: it may be killed at any time. */
+public final class Node {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    private Node() {}
+
+    public static void start(
+            NodeDescriptor descriptor, NodeOptions options, List<Address> sequencers, RoleSettings settings)
+            throws IOException {
+        PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        new JvmMemoryMetrics().bindTo(metrics);
+        new ProcessorMetrics().bindTo(metrics);
+        new FileDescriptorMetrics().bindTo(metrics);
+        NodeEnvironment environment = NodeEnvironment.start(options, metrics);
+        // Handlers are registered in the same task as the messenger, so that no message finds the node half built.
+        switch (settings) {
+            case RoleSettings.Sequencer role ->
+                environment
+                        .callOnEventLoop(() -> {
+                            Messenger messenger = new Messenger(environment);
+                            return new WorkerCoordinator(
+                                    messenger,
+                                    new SequencerNode(messenger, role.sequencer(), descriptor),
+                                    role.coordinator());
+                        })
+                        .join();
+            case RoleSettings.Log _ ->
+                environment
+                        .callOnEventLoop(() -> new LogService(new Messenger(environment), sequencers, descriptor))
+                        .join();
+            case RoleSettings.Worker role ->
+                environment
+                        .callOnEventLoop(
+                                () -> new WorkerNode(new Messenger(environment), sequencers, descriptor, role.worker()))
+                        .join();
+            case RoleSettings.Gateway role ->
+                GatewayAssembly.start(environment, metrics, descriptor, options, sequencers, role);
+        }
+        LOGGER.info("Started {} at {} with {}", descriptor.name(), options.address(), settings);
+    }
+}

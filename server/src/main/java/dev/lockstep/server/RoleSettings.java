@@ -1,0 +1,32 @@
+package dev.lockstep.server;
+
+import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.worker.WorkerConfiguration;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import java.util.List;
+
+/** A node's role and the settings that only that role has. */
+public sealed interface RoleSettings {
+    record Sequencer(SequencerConfiguration sequencer, CoordinatorConfiguration coordinator) implements RoleSettings {}
+
+    record Log() implements RoleSettings {}
+
+    record Worker(WorkerConfiguration worker) implements RoleSettings {}
+
+    /** {@code initialPassword} is the administrator's, and is used only if the cluster is new. */
+    record Gateway(
+            int sqlPort,
+            int httpPort,
+            int clientPort,
+            int threadCount,
+            int maxConnectionCount,
+            String initialPassword,
+            List<String> allowedOrigins)
+            implements RoleSettings {
+        /** Omits the password. */
+        @Override
+        public String toString() {
+            return "Gateway[sqlPort=%d, httpPort=%d, clientPort=%d]".formatted(sqlPort, httpPort, clientPort);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.lockstep.server;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.server.local.LocalCluster;
+import dev.lockstep.server.local.LocalNode;
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The output of {@code cluster status}: fields of the cluster, and of each node, by their JSON names. */
+public final class StatusReport {
+    private final Map<String, @Nullable Object> clusterFields = new LinkedHashMap<>();
+    private final Map<Address, Map<String, @Nullable Object>> nodesByAddress = new LinkedHashMap<>();
+
+    private StatusReport() {}
+
+    public static StatusReport fetchRemoteStatus(ClusterAccess access) throws IOException {
+        StatusReport report = new StatusReport();
+        report.addLiveStatus(access, false);
+        return report;
+    }
+
+    /** Lists every node and its process, even if no sequencer answers. */
+    public static StatusReport fetchLocalStatus(LocalCluster cluster) throws IOException {
+        StatusReport report = new StatusReport();
+        int runningSequencerCount = 0;
+        for (LocalNode node : cluster.getNodes()) {
+            Optional<ProcessHandle> process = cluster.getProcess(node).findProcess();
+            Map<String, @Nullable Object> fields = report.addNode(node.toAddress(), node.id(), node.role());
+            fields.put("pid", process.map(ProcessHandle::pid).orElse(null));
+            fields.put("state", process.isPresent() ? "running" : "stopped");
+            fields.put(
+                    "data_directory",
+                    cluster.getDirectory().getDataDirectory(node).toString());
+            fields.put("log_file", cluster.getDirectory().getLogFile(node).toString());
+            if (node.gatewayPorts() != null) {
+                fields.putAll(cluster.getUrls(node.gatewayPorts()));
+            }
+            runningSequencerCount += node.role() == NodeRole.SEQUENCER && process.isPresent() ? 1 : 0;
+        }
+        ClusterAccess access = cluster.getAccess();
+        try {
+            if (runningSequencerCount > access.sequencers().size() / 2) {
+                report.addLiveStatus(access, true);
+            }
+        } catch (LockstepException failure) {
+            report.clusterFields.put("error", failure.getMessage());
+        }
+        report.clusterFields.putIfAbsent("is_serving", false);
+        return report;
+    }
+
+    public Map<String, @Nullable Object> getClusterFields() {
+        return clusterFields;
+    }
+
+    public List<Map<String, @Nullable Object>> getNodes() {
+        return new ArrayList<>(nodesByAddress.values());
+    }
+
+    private void addLiveStatus(ClusterAccess access, boolean isLocal) throws IOException {
+        try (AdminClient client = new AdminClient(access)) {
+            ClusterStatus status = client.fetchClusterStatus();
+            clusterFields.put("latest_timestamp", status.latestTimestamp());
+            clusterFields.put("completed_timestamp", status.completedTimestamp());
+            clusterFields.put("catalog_version", status.catalogVersion());
+            for (NodeStatus node : status.nodes()) {
+                Map<String, @Nullable Object> fields = addNode(
+                        node.address(),
+                        node.descriptor().name(),
+                        node.descriptor().role());
+                if (!isLocal) {
+                    fields.put("state", node.state() == NodeStatus.State.DOWN ? "stopped" : "running");
+                }
+                fields.put("health", formatConstant(node.state()));
+                node.attributes().forEach(fields::putIfAbsent);
+            }
+            nodesByAddress.forEach((address, fields) ->
+                    fields.computeIfPresent("is_leader", (_, _) -> address.equals(status.leader())));
+            addWorkerStatus(client.fetchWorkerStatus());
+        }
+    }
+
+    private void addWorkerStatus(WorkerClusterStatus status) {
+        clusterFields.put("is_serving", status.isServing());
+        clusterFields.put("replica_group_count", status.groupCount());
+        clusterFields.put("pending_replica_group_count", status.pendingGroupCount());
+        clusterFields.put("checkpoint_timestamp", status.checkpointTimestamp());
+        for (WorkerClusterStatus.Worker worker : status.workers()) {
+            Map<String, @Nullable Object> fields =
+                    addNode(worker.address(), worker.address().toString(), NodeRole.WORKER);
+            fields.put("replica_group", worker.replicaGroup());
+            fields.put("health", formatConstant(worker.state()));
+            fields.put("lag_ms", worker.lagMillis());
+            fields.put("state_bytes", worker.stateBytes());
+            if (worker.address().equals(status.frontierHolder())) {
+                clusterFields.put("frontier_holder", fields.get("id"));
+            }
+        }
+    }
+
+    private Map<String, @Nullable Object> addNode(Address address, String id, NodeRole role) {
+        return nodesByAddress.computeIfAbsent(address, _ -> {
+            Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+            fields.put("id", id);
+            fields.put("role", formatConstant(role));
+            fields.put("address", address.toString());
+            if (role == NodeRole.SEQUENCER) {
+                fields.put("is_leader", false);
+            } else if (role == NodeRole.WORKER) {
+                fields.put("replica_group", null);
+            }
+            return fields;
+        });
+    }
+
+    private static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.lockstep.server.local;
+
+import dev.lockstep.sequencer.NodeRole;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The content of a local cluster's {@code cluster.json}.
+ *
+ * @param nextIndexes the number in the id of each role's next node, so that a removed node's id is not reused
+ * @param nodeOptions options of {@code lockstep node} that every node gets
+ */
+record ClusterLayout(
+        int version, Map<NodeRole, Integer> nextIndexes, List<LocalNode> nodes, Map<String, String> nodeOptions) {
+    static final int VERSION = 1;
+    static final ClusterLayout EMPTY = new ClusterLayout(VERSION, Map.of(), List.of(), Map.of());
+
+    List<LocalNode> getNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    ClusterLayout removeNodes(List<LocalNode> removed) {
+        return new ClusterLayout(
+                version,
+                nextIndexes,
+                nodes.stream().filter(node -> !removed.contains(node)).toList(),
+                nodeOptions);
+    }
+}

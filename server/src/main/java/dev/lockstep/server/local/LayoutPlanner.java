@@ -1,0 +1,112 @@
+package dev.lockstep.server.local;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.server.local.LocalNode.GatewayPorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Extends a layout to the requested node counts, on free ports. */
+final class LayoutPlanner {
+    private static final Map<NodeRole, Integer> DEFAULT_COUNTS =
+            Map.of(NodeRole.SEQUENCER, 3, NodeRole.LOG, 3, NodeRole.WORKER, 2, NodeRole.GATEWAY, 2);
+
+    // Below the kernel's ephemeral range, so that no outgoing connection takes a stopped node's port.
+    private static final int MIN_PORT = 10_000;
+    private static final int MAX_PORT = 32_000;
+
+    private final ClusterLayout layout;
+    private final Set<Integer> usedPorts = new HashSet<>();
+
+    LayoutPlanner(ClusterLayout layout) {
+        this.layout = layout;
+        for (LocalNode node : layout.nodes()) {
+            usedPorts.add(node.port());
+            GatewayPorts ports = node.gatewayPorts();
+            if (ports != null) {
+                usedPorts.addAll(List.of(ports.sql(), ports.http(), ports.client()));
+            }
+        }
+    }
+
+    /** Adds nodes up to nodeCounts. A role without a count keeps its nodes, or gets the default in a new cluster. */
+    ClusterLayout extendLayout(Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions) {
+        List<LocalNode> nodes = new ArrayList<>(layout.nodes());
+        Map<NodeRole, Integer> nextIndexes = new TreeMap<>(layout.nextIndexes());
+        for (NodeRole role : NodeRole.values()) {
+            int currentCount = layout.getNodes(role).size();
+            int count = nodeCounts.getOrDefault(
+                    role, currentCount > 0 ? currentCount : DEFAULT_COUNTS.getOrDefault(role, 1));
+            checkCount(role, currentCount, count);
+            for (int index = currentCount; index < count; index++) {
+                nodes.add(createNode(role, nextIndexes.merge(role, 1, Integer::sum) - 1));
+            }
+        }
+        Map<String, String> options = new TreeMap<>(layout.nodeOptions());
+        options.putAll(nodeOptions);
+        return new ClusterLayout(layout.version(), nextIndexes, nodes, options);
+    }
+
+    private static void checkCount(NodeRole role, int currentCount, int count) {
+        if (count < 1) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "%s count=%d must be at least 1", getName(role), count);
+        }
+        if (count < currentCount || (role == NodeRole.SEQUENCER && currentCount > 0 && count != currentCount)) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "the cluster has %d %s nodes, which cannot change to %d; only workers, gateways and log nodes can"
+                            + " be added, and 'cluster drain' removes them",
+                    currentCount,
+                    getName(role),
+                    count);
+        }
+    }
+
+    private LocalNode createNode(NodeRole role, int index) {
+        GatewayPorts gatewayPorts =
+                role == NodeRole.GATEWAY ? new GatewayPorts(allocatePort(), allocatePort(), allocatePort()) : null;
+        return new LocalNode(getName(role) + "-" + index, role, allocatePort(), gatewayPorts);
+    }
+
+    private static String getName(NodeRole role) {
+        return role.name().toLowerCase(Locale.ROOT);
+    }
+
+    private int allocatePort() {
+        for (int attempt = MIN_PORT; attempt < MAX_PORT; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+            if (usedPorts.add(port) && isFree(port)) {
+                return port;
+            }
+        }
+        throw LockstepException.format(ErrorCode.UNAVAILABLE, "no port is free from %d to %d", MIN_PORT, MAX_PORT);
+    }
+
+    static boolean isListening(int port) {
+        try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package dev.lockstep.server.local;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.server.ClusterAccess;
+import dev.lockstep.server.Secrets;
+import dev.lockstep.server.local.LocalNode.GatewayPorts;
+import dev.lockstep.transport.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** A cluster of processes on this machine, which listens on loopback and keeps everything in one directory. */
+public final class LocalCluster {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final ClusterDirectory directory;
+
+    public LocalCluster(Path path) {
+        directory = new ClusterDirectory(path);
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    public List<LocalNode> getNodes() throws IOException {
+        return directory.readLayout().nodes();
+    }
+
+    public NodeProcess getProcess(LocalNode node) {
+        return new NodeProcess(directory, node);
+    }
+
+    /**
+     * Creates the cluster or adds nodes up to {@code nodeCounts}, starts each node that is not running, and returns
+     * when the cluster serves.
+     *
+     * @param launcher the {@code lockstep} script
+     * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts
+     */
+    public void start(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
+            throws IOException, InterruptedException {
+        Map<LocalNode, Process> started = new LinkedHashMap<>();
+        try (var _ = directory.createAndLock()) {
+            ClusterLayout previous = directory.hasLayout() ? directory.readLayout() : ClusterLayout.EMPTY;
+            ClusterLayout layout = new LayoutPlanner(previous).extendLayout(nodeCounts, nodeOptions);
+            directory.writeLayout(layout);
+            LocalSettings settings = new LocalSettings(directory, layout);
+            for (LocalNode node : layout.nodes()) {
+                if (getProcess(node).findProcess().isEmpty()) {
+                    started.put(
+                            node,
+                            getProcess(node).start(launcher, settings.getNodeOptions(node), settings.getJavaOptions()));
+                }
+            }
+            for (LocalNode node : started.keySet()) {
+                // The launcher script replaces itself by the JVM, which a concurrent start must be able to find.
+                while (getProcess(node).findProcess().isEmpty()) {
+                    checkAlive(started);
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            }
+        }
+        waitUntilServing(started);
+    }
+
+    /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */
+    public void stop() throws IOException, InterruptedException {
+        killNodes(getNodes());
+    }
+
+    /** Kills a drained node and forgets it. Its files stay. */
+    public void removeNode(Address address) throws IOException, InterruptedException {
+        try (var _ = directory.createAndLock()) {
+            ClusterLayout layout = directory.readLayout();
+            List<LocalNode> removed = layout.nodes().stream()
+                    .filter(node -> node.toAddress().equals(address))
+                    .toList();
+            killNodes(removed);
+            directory.writeLayout(layout.removeNodes(removed));
+        }
+    }
+
+    private void killNodes(List<LocalNode> nodes) throws InterruptedException {
+        List<ProcessHandle> handles = nodes.stream()
+                .flatMap(node -> getProcess(node).findProcess().stream())
+                .toList();
+        handles.forEach(ProcessHandle::destroyForcibly);
+        Instant deadline = Instant.now().plus(STOP_TIMEOUT);
+        while (handles.stream().anyMatch(NodeProcess::hasThreads)) {
+            if (Instant.now().isAfter(deadline)) {
+                throw LockstepException.format(ErrorCode.TIMEOUT, "some nodes did not exit within %s", STOP_TIMEOUT);
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns what an administrative client needs in order to reach the sequencers. */
+    public ClusterAccess getAccess() throws IOException {
+        return new ClusterAccess(
+                directory.readLayout().getNodes(NodeRole.SEQUENCER).stream()
+                        .map(LocalNode::toAddress)
+                        .toList(),
+                Secrets.readSecret(directory.getSecretFile()),
+                null,
+                false);
+    }
+
+    /** Returns the Java client's URL of all gateways, with the administrator's credentials. */
+    public String getClientUrl() throws IOException {
+        return "lockstep://" + getCredentials() + "@"
+                + listGatewayPorts().stream()
+                        .map(ports -> LocalNode.HOST + ":" + ports.client())
+                        .collect(Collectors.joining(","));
+    }
+
+    /** Returns one gateway's URLs, with the administrator's credentials, by their names in the status. */
+    public Map<String, String> getUrls(GatewayPorts ports) throws IOException {
+        String authority = getCredentials() + "@" + LocalNode.HOST + ":";
+        return new TreeMap<>(Map.of(
+                "sql_url", "postgresql://" + authority + ports.sql() + "/lockstep",
+                "http_url", "http://" + authority + ports.http(),
+                "client_url", "lockstep://" + authority + ports.client()));
+    }
+
+    public List<GatewayPorts> listGatewayPorts() throws IOException {
+        List<GatewayPorts> ports = new ArrayList<>();
+        for (LocalNode node : getNodes()) {
+            if (node.gatewayPorts() != null) {
+                ports.add(node.gatewayPorts());
+            }
+        }
+        return ports;
+    }
+
+    /** Returns the CPU time of each running process. */
+    public Map<Long, Map.Entry<String, Duration>> readCpuTimes() throws IOException {
+        Map<Long, Map.Entry<String, Duration>> times = new TreeMap<>();
+        for (LocalNode node : getNodes()) {
+            getProcess(node)
+                    .findProcess()
+                    .ifPresent(process -> process.info()
+                            .totalCpuDuration()
+                            .ifPresent(time -> times.put(
+                                    process.pid(), Map.entry(node.role().name().toLowerCase(Locale.ROOT), time))));
+        }
+        return times;
+    }
+
+    private String getCredentials() throws IOException {
+        return Secrets.ADMINISTRATOR_NAME + ":" + Secrets.readSecret(directory.getPasswordFile());
+    }
+
+    /** Waits for every gateway that was just started; if none was, for any gateway, since the others may be paused. */
+    private void waitUntilServing(Map<LocalNode, Process> started) throws IOException, InterruptedException {
+        List<GatewayPorts> all = listGatewayPorts();
+        List<GatewayPorts> required = all.stream()
+                .filter(ports -> started.keySet().stream().anyMatch(node -> ports.equals(node.gatewayPorts())))
+                .toList();
+        Instant deadline = Instant.now().plus(START_TIMEOUT);
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            while (!(started.keySet().stream().allMatch(node -> LayoutPlanner.isListening(node.port()))
+                    && required.stream().allMatch(ports -> isHealthy(client, ports))
+                    && all.stream().anyMatch(ports -> isHealthy(client, ports)))) {
+                checkAlive(started);
+                if (Instant.now().isAfter(deadline)) {
+                    throw LockstepException.format(
+                            ErrorCode.TIMEOUT,
+                            "the cluster does not serve after %s; see %s/logs",
+                            START_TIMEOUT,
+                            directory.path());
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    private void checkAlive(Map<LocalNode, Process> started) {
+        started.forEach((node, process) -> {
+            if (!process.isAlive()) {
+                throw LockstepException.format(
+                        ErrorCode.UNAVAILABLE,
+                        "%s exited with status %d; see %s",
+                        node.id(),
+                        process.exitValue(),
+                        directory.getLogFile(node));
+            }
+        });
+    }
+
+    private static boolean isHealthy(HttpClient client, GatewayPorts ports) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + LocalNode.HOST + ":" + ports.http() + "/health"))
+                .timeout(Duration.ofSeconds(2))
+                .build();
+        return client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .handle((response, failure) -> failure == null && response.statusCode() == 200)
+                .join();
+    }
+}

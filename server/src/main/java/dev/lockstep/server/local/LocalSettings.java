@@ -1,0 +1,68 @@
+package dev.lockstep.server.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.server.local.LocalNode.GatewayPorts;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The options of local nodes. A node on its own assumes that it has the machine, so these divide it. */
+record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final int MAX_WORKER_THREAD_COUNT = 4;
+    private static final int MAX_LOG_COPY_COUNT = 3;
+    /** With more processes than this for each core, optimizing compilation costs more than it gains. */
+    private static final int MAX_OPTIMIZED_NODES_PER_CORE = 3;
+
+    Map<String, String> getNodeOptions(LocalNode node) {
+        int workerCount = layout.getNodes(NodeRole.WORKER).size();
+        Map<String, String> options = new TreeMap<>();
+        options.put("role", node.role().name());
+        options.put("name", node.id());
+        options.put("machine", node.id());
+        options.put("address", node.toAddress().toString());
+        options.put("data-directory", directory.getDataDirectory(node).toString());
+        options.put("secret-file", directory.getSecretFile().toString());
+        options.put(
+                "join",
+                layout.getNodes(NodeRole.SEQUENCER).stream()
+                        .map(sequencer -> sequencer.toAddress().toString())
+                        .collect(Collectors.joining(",")));
+        options.put("initial-workers", Integer.toString(workerCount));
+        options.put(
+                "log-copies",
+                Integer.toString(Math.min(
+                        MAX_LOG_COPY_COUNT, layout.getNodes(NodeRole.LOG).size())));
+        int threadCount = node.role() == NodeRole.WORKER ? getCoreCount() / 2 / workerCount : getCoreCount() / 8;
+        options.put("threads", Integer.toString(Math.clamp(threadCount, 1, MAX_WORKER_THREAD_COUNT)));
+        options.put("memory-budget", Long.toString(getMemoryBytes() / 2 / workerCount));
+        GatewayPorts ports = node.gatewayPorts();
+        if (ports != null) {
+            options.put("password-file", directory.getPasswordFile().toString());
+            options.put("sql-port", Integer.toString(ports.sql()));
+            options.put("http-port", Integer.toString(ports.http()));
+            options.put("client-port", Integer.toString(ports.client()));
+        }
+        options.putAll(layout.nodeOptions());
+        return options;
+    }
+
+    String getJavaOptions() {
+        int nodeCount = layout.nodes().size();
+        long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, 8192);
+        int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, 1, getCoreCount());
+        String options = "-Xmx%dm -XX:ActiveProcessorCount=%d".formatted(heapMebibytes, processorCount);
+        boolean isCrowded = nodeCount > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());
+        return isCrowded ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+    }
+
+    private static int getCoreCount() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    private static long getMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+}

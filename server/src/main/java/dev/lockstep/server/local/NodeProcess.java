@@ -1,0 +1,72 @@
+package dev.lockstep.server.local;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+
+/** Starts and finds the operating system process of one local node. */
+public record NodeProcess(ClusterDirectory directory, LocalNode node) {
+    /** Returns the running process. A pid that another program has reused does not count. */
+    public Optional<ProcessHandle> findProcess() {
+        try {
+            long pid =
+                    Long.parseLong(Files.readString(directory.getPidFile(node)).strip());
+            return ProcessHandle.of(pid).filter(this::isThisNode);
+        } catch (NoSuchFileException | NumberFormatException _) {
+            return Optional.empty();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Starts {@code lockstep node} in a session of its own, so that it outlives the caller's terminal. */
+    Process start(Path launcher, Map<String, String> options, String javaOptions) throws IOException {
+        Path configurationFile = directory.getConfigurationFile(node);
+        Properties properties = new Properties();
+        properties.putAll(options);
+        try (Writer writer = Files.newBufferedWriter(configurationFile)) {
+            properties.store(writer, "Rewritten by each start of the node");
+        }
+        ProcessBuilder builder = new ProcessBuilder(
+                        "setsid", launcher.toString(), "node", "--config", configurationFile.toString())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.getLogFile(node).toFile()));
+        builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
+        builder.environment().merge("LOCKSTEP_JAVA_OPTIONS", javaOptions, (user, own) -> own + " " + user);
+        Process process = builder.start();
+        Files.writeString(directory.getPidFile(node), process.pid() + "\n");
+        return process;
+    }
+
+    /** Returns whether a killed process may still hold ports and files. An unreaped one keeps only its main thread. */
+    static boolean hasThreads(ProcessHandle process) {
+        try {
+            String status = Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
+            return !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private boolean isThisNode(ProcessHandle process) {
+        try {
+            // ProcessHandle.Info omits the arguments of a long command line.
+            String commandLine = Files.readString(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+            List<String> arguments = List.of(commandLine.split("\0"));
+            return !arguments.isEmpty()
+                    && Files.isSameFile(Path.of(arguments.getLast()), directory.getConfigurationFile(node));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
