@@ -35,11 +35,8 @@ final class GroupIndex {
 
     /** Links new rows, after loading the slots and heads of their groups together. */
     void linkAll(int[] rows, int count) {
-        int[] hashes = buffers.hashes;
-        for (int index = 0; index < count; index++) {
-            hashes[index] = heads.hashRow(rows[index]);
-        }
-        heads.prefetchBlock(hashes, buffers.groupHeads, 0, count);
+        int[] hashes = heads.hashRows(rows, 0, count);
+        heads.findCandidates(hashes, buffers.relatedRows, 0, count);
         for (int index = 0; index < count; index++) {
             link(rows[index], hashes[index]);
         }
@@ -57,8 +54,25 @@ final class GroupIndex {
         }
     }
 
-    void unlink(int row) {
-        int hash = heads.hashRow(row);
+    /** Unlinks a block of rows, after loading their groups' heads and their neighbors together. */
+    void unlinkAll(int[] rows, int from, int to) {
+        int[] related = buffers.relatedRows;
+        int[] hashes = heads.hashRows(rows, from, to);
+        heads.findCandidates(hashes, related, 0, to - from);
+        for (int index = from; index < to; index++) {
+            related[index - from] = getPrevious(rows[index]);
+        }
+        storage.prefetchRows(related, 0, to - from, buffers);
+        for (int index = from; index < to; index++) {
+            related[index - from] = getNext(rows[index]);
+        }
+        storage.prefetchRows(related, 0, to - from, buffers);
+        for (int index = from; index < to; index++) {
+            unlink(rows[index], hashes[index - from]);
+        }
+    }
+
+    void unlink(int row, int hash) {
         int previous = getPrevious(row);
         int next = getNext(row);
         if (previous >= 0) {

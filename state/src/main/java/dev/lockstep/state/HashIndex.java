@@ -58,7 +58,7 @@ final class HashIndex {
     }
 
     /** Returns a row stored under {@code hash}, or -1. */
-    int findFirst(int hash) {
+    private int findFirst(int hash) {
         long entry = directory[getDirectoryIndex(hash)];
         long address = getAddress(entry);
         for (int slot = getHomeSlot(hash, getDepth(entry)); ; slot = getNextSlot(slot)) {
@@ -81,11 +81,18 @@ final class HashIndex {
     }
 
     /**
-     * The batched form of {@link #findFirst}, into {@code rows[from..to)}, for an index that is not cached. It loads a
-     * window of slots from each home slot with the misses overlapped, and then searches the window without branches.
+     * The batched form of {@link #findFirst}, into {@code rows[from..to)}. It searches a window of slots from each home
+     * slot without branches, and probes further only for the hashes that are not there.
      */
     void findFirstAll(int[] hashes, int[] rows, int from, int to, ProbeBuffers buffers) {
-        int count = to - from;
+        prefetchSlots(hashes, to - from, buffers);
+        for (int index = from; index < to; index++) {
+            rows[index] = searchWindow(buffers.addresses[index - from], hashes[index - from]);
+        }
+    }
+
+    /** Loads the hashes' windows into the cache, with the misses overlapped, and leaves their addresses in the buffers. */
+    void prefetchSlots(int[] hashes, int count, ProbeBuffers buffers) {
         long[] addresses = buffers.addresses;
         int lastWindowSlot = (1 << slotBits) - WINDOW_SLOT_COUNT;
         for (int index = 0; index < count; index++) {
@@ -96,10 +103,9 @@ final class HashIndex {
         if (isSpilled) {
             startReads(hashes, addresses, count);
         }
-        buffers.prefetch(count, 0);
-        buffers.prefetch(count, (WINDOW_SLOT_COUNT - 1L) * Long.BYTES);
-        for (int index = 0; index < count; index++) {
-            rows[from + index] = searchWindow(addresses[index], hashes[index]);
+        if (getSizeBytes() >= ProbeBuffers.MIN_PREFETCH_BYTES) {
+            buffers.prefetch(count, 0);
+            buffers.prefetch(count, (WINDOW_SLOT_COUNT - 1L) * Long.BYTES);
         }
     }
 
@@ -174,13 +180,16 @@ final class HashIndex {
     }
 
     private int searchWindow(long address, int hash) {
-        long match = 0;
-        for (int slot = WINDOW_SLOT_COUNT - 1; slot >= 0; slot--) {
-            long content = Memory.getWord(address, slot);
-            long matchMask = (Integer.toUnsignedLong(getHash(content) ^ hash) - 1) >> (Long.SIZE - 1);
-            match ^= (match ^ content) & matchMask;
-        }
+        long match = selectIfMatching(Memory.getWord(address, 3), hash, 0);
+        match = selectIfMatching(Memory.getWord(address, 2), hash, match);
+        match = selectIfMatching(Memory.getWord(address, 1), hash, match);
+        match = selectIfMatching(Memory.getWord(address, 0), hash, match);
         return match == 0 ? findFirst(hash) : getRow(match);
+    }
+
+    private static long selectIfMatching(long content, int hash, long otherwise) {
+        long matchMask = (Integer.toUnsignedLong(getHash(content) ^ hash) - 1) >> (Long.SIZE - 1);
+        return otherwise ^ ((otherwise ^ content) & matchMask);
     }
 
     private int findSlot(Partition partition, int hash, int row) {

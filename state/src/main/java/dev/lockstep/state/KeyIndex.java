@@ -16,9 +16,6 @@ final class KeyIndex {
     /** The most keys per {@link #findBlock}; their cache lines fit the first-level cache. */
     static final int BLOCK_SIZE = 256;
 
-    /** Below this size a table is likely to be cached, and prefetching costs more than it saves. */
-    private static final long MIN_PREFETCH_BYTES = 64 << 10;
-
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
@@ -75,15 +72,27 @@ final class KeyIndex {
         return slots.insertIfAbsent(hash, newRow, matchesProbeKey);
     }
 
-    /** Returns whether the table is unlikely to be cached, so that prefetching pays. */
-    boolean isLarge() {
-        return storage.getSizeBytes() >= MIN_PREFETCH_BYTES;
-    }
-
-    /** Loads the slots of a block of hashes and the rows that they most likely name, and returns those in rows. */
-    void prefetchBlock(int[] hashes, int[] rows, int from, int to) {
+    /**
+     * Sets {@code rows[from..to)} to a row with each hash, or -1, loads those rows into the cache, and leaves their
+     * addresses in the shared buffer.
+     */
+    void findCandidates(int[] hashes, int[] rows, int from, int to) {
         slots.findFirstAll(hashes, rows, from, to, buffers);
         storage.prefetchRows(rows, from, to, buffers);
+    }
+
+    /** Returns the hashes of a block of rows' keys, in a shared buffer, after loading the rows into the cache. */
+    int[] hashRows(int[] rows, int from, int to) {
+        storage.prefetchRows(rows, from, to, buffers);
+        int count = to - from;
+        long[] states = buffers.words;
+        Arrays.fill(states, 0, count, seed);
+        for (int column = 0; column < width; column++) {
+            for (int index = 0; index < count; index++) {
+                states[index] = mix(states[index], Memory.getWord(buffers.addresses[index], column));
+            }
+        }
+        return finishAll(states, count);
     }
 
     /** Returns the key of {@code row} in a buffer that the next call reuses. */
@@ -106,7 +115,7 @@ final class KeyIndex {
     /** Returns the hashes of the keys from {@code from} to {@code to}, in a shared buffer that starts at index 0. */
     int[] hashBlock(long[][] keyColumns, int from, int to) {
         int count = to - from;
-        long[] states = buffers.hashStates;
+        long[] states = buffers.words;
         Arrays.fill(states, 0, count, seed);
         for (int column = 0; column < width; column++) {
             long[] words = keyColumns[column];
@@ -114,25 +123,16 @@ final class KeyIndex {
                 states[index] = mix(states[index], words[from + index]);
             }
         }
-        int[] hashes = buffers.hashes;
-        for (int index = 0; index < count; index++) {
-            hashes[index] = finish(states[index]);
-        }
-        return hashes;
+        return finishAll(states, count);
     }
 
     /** Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. */
     int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
-        if (isLarge()) {
-            prefetchBlock(hashes, rows, from, to);
-        } else {
-            for (int index = from; index < to; index++) {
-                rows[index] = slots.findFirst(hashes[index - from]);
-            }
-        }
+        findCandidates(hashes, rows, from, to);
+        long[] differences = compareKeys(keyColumns, from, to);
         int absentCount = 0;
         for (int index = from; index < to; index++) {
-            if (rows[index] >= 0 && !hasKey(rows[index], keyColumns, index)) {
+            if (differences[index - from] != 0 && rows[index] >= 0) {
                 rows[index] = find(hashes[index - from], gatherKey(keyColumns, index));
             }
             absentCount += rows[index] >>> (Integer.SIZE - 1);
@@ -148,16 +148,19 @@ final class KeyIndex {
         }
     }
 
-    private boolean hasKey(int row, long[][] keyColumns, int index) {
-        long address = storage.getAddress(row);
-        if (width == 1) {
-            return Memory.getLong(address) == keyColumns[0][index];
-        }
-        long difference = 0;
+    /** Returns 0 for each candidate that has its key. It works by column, because short inner loops are slow. */
+    private long[] compareKeys(long[][] keyColumns, int from, int to) {
+        long[] addresses = buffers.addresses;
+        long[] differences = buffers.words;
+        Arrays.fill(differences, 0, to - from, 0);
         for (int column = 0; column < width; column++) {
-            difference |= Memory.getWord(address, column) ^ keyColumns[column][index];
+            long[] words = keyColumns[column];
+            long offset = (long) column * Long.BYTES;
+            for (int index = 0; index < to - from; index++) {
+                differences[index] |= Memory.getLong(addresses[index] + offset) ^ words[from + index];
+            }
         }
-        return difference == 0;
+        return differences;
     }
 
     private boolean hasProbeKey(int row) {
@@ -173,6 +176,14 @@ final class KeyIndex {
     private long mix(long state, long word) {
         long product = (state ^ (Words.isHandle(word) ? pool.hash(word) : word)) * FIRST_MULTIPLIER;
         return product ^ (product >>> Integer.SIZE);
+    }
+
+    private int[] finishAll(long[] states, int count) {
+        int[] hashes = buffers.hashes;
+        for (int index = 0; index < count; index++) {
+            hashes[index] = finish(states[index]);
+        }
+        return hashes;
     }
 
     private static int finish(long state) {

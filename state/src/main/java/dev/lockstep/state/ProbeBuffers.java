@@ -4,11 +4,14 @@ import dev.lockstep.state.memory.Memory;
 
 /** Working memory for batched lookups, shared by the tables of one store so that it stays cached. */
 final class ProbeBuffers {
-    final long[] hashStates = new long[KeyIndex.BLOCK_SIZE];
+    /** Below this size an array is likely to be cached, and prefetching costs more than it saves. */
+    static final int MIN_PREFETCH_BYTES = 16 << 10;
+
+    final long[] words = new long[KeyIndex.BLOCK_SIZE];
     final int[] hashes = new int[KeyIndex.BLOCK_SIZE];
     final long[] addresses = new long[KeyIndex.BLOCK_SIZE];
     final int[] insertedRows = new int[KeyIndex.BLOCK_SIZE];
-    final int[] groupHeads = new int[KeyIndex.BLOCK_SIZE];
+    final int[] relatedRows = new int[KeyIndex.BLOCK_SIZE];
 
     /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
     long prefetchChecksum;
@@ -24,5 +27,12 @@ final class ProbeBuffers {
             checksum += Memory.getLong(addresses[index] + offset);
         }
         prefetchChecksum += checksum;
+    }
+
+    /** Copies one column of the rows at the first {@code count} addresses. */
+    void gatherWords(int count, int column, long[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = Memory.getWord(addresses[index], column);
+        }
     }
 }

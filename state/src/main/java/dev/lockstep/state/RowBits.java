@@ -5,7 +5,6 @@ import java.util.Arrays;
 /** A set of row ids. Unlike a {@link java.util.BitSet}, it can be prefetched, and copied without allocating. */
 final class RowBits {
     private static final int WORD_SHIFT = 6;
-    private static final int MIN_PREFETCH_WORD_COUNT = 2048;
 
     private long[] words = new long[1];
 
@@ -53,7 +52,7 @@ final class RowBits {
 
     /** Loads the bits of a block of rows into the cache; a negative id is ignored. */
     void prefetch(int[] rows, int from, int to, ProbeBuffers buffers) {
-        if (words.length < MIN_PREFETCH_WORD_COUNT) {
+        if (words.length < ProbeBuffers.MIN_PREFETCH_BYTES / Long.BYTES) {
             return;
         }
         long checksum = 0;

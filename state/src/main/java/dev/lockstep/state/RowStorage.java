@@ -88,7 +88,10 @@ final class RowStorage {
         freeRows.add(row);
     }
 
-    /** Loads a block of rows into the cache, with their misses overlapped; a negative id is ignored. */
+    /**
+     * Loads a block of rows into the cache, with their misses overlapped, and leaves their addresses in the buffers. A
+     * negative id gets some valid address.
+     */
     void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         if (isSpilled) {
             startReads(rows, from, to);
@@ -97,6 +100,9 @@ final class RowStorage {
         for (int index = from; index < to; index++) {
             int row = rows[index];
             addresses[index - from] = getAddress(row & ~(row >> (Integer.SIZE - 1)));
+        }
+        if (getSizeBytes() < ProbeBuffers.MIN_PREFETCH_BYTES) {
+            return;
         }
         buffers.prefetch(to - from, 0);
         if (CACHE_LINE_BYTES % rowBytes != 0) {

@@ -7,6 +7,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -161,16 +162,27 @@ public final class RowTable {
 
     /** Removes a row. Its id may be given to the next inserted row. */
     public void remove(int row) {
-        index.getSlots().remove(index.hashRow(row), row);
         if (groups != null) {
-            groups.unlink(row);
+            groups.unlink(row, groups.getHeads().hashRow(row));
         }
-        tracker.markRemoved(row);
-        if (undoLog != null) {
-            undoLog.logRemove(row, storage.getAddress(row));
+        destroyRow(row, index.hashRow(row));
+    }
+
+    /** The batched form of {@link #remove}, for the first {@code count} of {@code rows}, which must be distinct. */
+    public void removeAll(int[] rows, int count) {
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            if (groups != null) {
+                groups.unlinkAll(rows, from, to);
+            }
+            int[] hashes = index.hashRows(rows, from, to);
+            index.getSlots().prefetchSlots(hashes, to - from, buffers);
+            storage.getLiveRows().prefetch(rows, from, to, buffers);
+            tracker.prefetchFlags(rows, from, to, buffers);
+            for (int rowIndex = from; rowIndex < to; rowIndex++) {
+                destroyRow(rows[rowIndex], hashes[rowIndex - from]);
+            }
         }
-        releaseHandles(row);
-        storage.freeRow(row);
     }
 
     /** Returns the first row of the group with this key prefix, or {@link #ABSENT}. */
@@ -215,18 +227,17 @@ public final class RowTable {
 
     /** Appends the leading columns of {@code rows[0..count)} to {@code batch}, each with weight 1. */
     public void readRows(int[] rows, int count, Batch batch) {
-        long[][] columns = batch.getColumns();
+        int offset = batch.getRowCount();
+        batch.ensureCapacity(offset + count);
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
             prefetchRows(rows, from, to);
-            for (int rowIndex = from; rowIndex < to; rowIndex++) {
-                long address = storage.getAddress(rows[rowIndex]);
-                int target = batch.addRow(1);
-                for (int column = 0; column < columns.length; column++) {
-                    columns[column][target] = Memory.getWord(address, column);
-                }
+            for (int column = 0; column < batch.getColumnCount(); column++) {
+                buffers.gatherWords(to - from, column, batch.getColumn(column), offset + from);
             }
         }
+        Arrays.fill(batch.getWeights(), offset, offset + count, 1);
+        batch.setRowCount(offset + count);
     }
 
     void prefetchRows(int[] rows, int from, int to) {
@@ -308,6 +319,16 @@ public final class RowTable {
             undoLog.logInsert(row);
         }
         return row;
+    }
+
+    private void destroyRow(int row, int hash) {
+        index.getSlots().remove(hash, row);
+        tracker.markRemoved(row);
+        if (undoLog != null) {
+            undoLog.logRemove(row, storage.getAddress(row));
+        }
+        releaseHandles(row);
+        storage.freeRow(row);
     }
 
     private void releaseHandles(int row) {

@@ -89,16 +89,15 @@ class RowTableTest {
         RowTable table = store.openTable("t", TableLayout.of(1, 0).withGroupWidth(0));
         int[] rows = new int[100_000];
         table.findOrInsertAll(new long[][] {LongStream.range(0, rows.length).toArray()}, rows.length, rows);
-        table.remove(rows[0]);
-        table.remove(rows[500]);
         table.remove(rows[rows.length - 1]);
+        table.removeAll(rows, 1000);
 
         int head = table.findGroup(new long[0]);
 
-        assertThat(table.getGroupSize(head)).isEqualTo(rows.length - 3);
+        assertThat(table.getGroupSize(head)).isEqualTo(rows.length - 1001);
         assertThat(IntStream.iterate(head, row -> row != RowTable.ABSENT, table::getNextInGroup)
                         .count())
-                .isEqualTo(rows.length - 3);
+                .isEqualTo(rows.length - 1001);
     }
 
     @Test

@@ -62,9 +62,7 @@ final class RowLoader {
         int[] rows = new int[batch.getRowCount()];
         if (isRemoval) {
             table.findAll(batch.getColumns(), rows.length, rows);
-            for (int row : rows) {
-                table.remove(row);
-            }
+            table.removeAll(rows, rows.length);
         } else {
             table.findOrInsertAll(batch.getColumns(), rows.length, rows);
             setValues(table, rows, batch);

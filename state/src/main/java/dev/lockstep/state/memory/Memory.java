@@ -2,23 +2,38 @@ package dev.lockstep.state.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
 
 /**
- * Unchecked access to native memory by absolute address. One constant segment spans the address space, so the JIT
- * compiles each accessor to a single load or store. Addresses come from an {@link Allocator} or a {@link Region}.
+ * Unchecked access to native memory by absolute address, which comes from an {@link Allocator} or a {@link Region}.
+ *
+ * <p>Single words go through {@code sun.misc.Unsafe}, which compiles to one instruction. The bounds check of even a
+ * constant {@link MemorySegment} cannot be hoisted for random addresses, and makes lookups 25% to 45% slower; see
+ * journal/keyed-state.md.
  */
 public final class Memory {
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
+    private static final MethodHandle GET_LONG = bindUnsafeMethod("getLong", long.class);
+    private static final MethodHandle PUT_LONG = bindUnsafeMethod("putLong", long.class, long.class);
 
     private Memory() {}
 
     public static long getLong(long address) {
-        return ADDRESS_SPACE.get(WORD, address);
+        try {
+            return (long) GET_LONG.invokeExact(address);
+        } catch (Throwable cause) {
+            throw createAccessError(cause);
+        }
     }
 
     public static void putLong(long address, long value) {
-        ADDRESS_SPACE.set(WORD, address, value);
+        try {
+            PUT_LONG.invokeExact(address, value);
+        } catch (Throwable cause) {
+            throw createAccessError(cause);
+        }
     }
 
     /** Returns word number {@code index} of the array at {@code address}. */
@@ -43,5 +58,23 @@ public final class Memory {
         byte[] bytes = new byte[length];
         MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, bytes, 0, length);
         return bytes;
+    }
+
+    /** Binds by reflection, because the compiler's warning about the class cannot be suppressed. */
+    private static MethodHandle bindUnsafeMethod(String name, Class<?>... parameterTypes) {
+        try {
+            Class<?> type = Class.forName("sun.misc.Unsafe");
+            Field instance = type.getDeclaredField("theUnsafe");
+            instance.setAccessible(true);
+            return MethodHandles.lookup()
+                    .unreflect(type.getMethod(name, parameterTypes))
+                    .bindTo(instance.get(null));
+        } catch (ReflectiveOperationException cause) {
+            throw createAccessError(cause);
+        }
+    }
+
+    private static LinkageError createAccessError(Throwable cause) {
+        return new LinkageError("native memory access failed", cause);
     }
 }
