@@ -13,9 +13,10 @@ import java.util.Set;
  * The delimiter of a file and the start of its data. They differ from what the COPY options say only where the
  * file cannot mean that: its rows have another delimiter, or the column names follow a title.
  *
+ * @param hasSpaceAfterDelimiter whether the header is written like {@code a, b, c}
  * @param skippedRecordCount the records before the first data row
  */
-record CopyLayout(char delimiter, int skippedRecordCount) {
+record CopyLayout(char delimiter, boolean hasSpaceAfterDelimiter, int skippedRecordCount) {
     /** The number of leading records that {@link #detectLayout} needs, unless the file is shorter. */
     static final int SAMPLE_RECORD_COUNT = 16;
 
@@ -26,10 +27,11 @@ record CopyLayout(char delimiter, int skippedRecordCount) {
         char[] delimiters = (options.delimiter() + COMMON_DELIMITERS).toCharArray();
         for (int index = 0; options.header() && index < records.size(); index++) {
             for (char delimiter : delimiters) {
-                List<String> fields =
-                        normalizeNames(new FieldSplitter(options, delimiter).splitToStrings(records.get(index)));
+                List<String> rawFields = new FieldSplitter(options, delimiter).splitToStrings(records.get(index));
+List<String> fields = normalizeNames(rawFields);
                 if (fields.equals(names)) {
-                    return new CopyLayout(delimiter, index + 1);
+                    boolean hasSpace = rawFields.stream().skip(1).allMatch(field -> field.startsWith(" "));
+return new CopyLayout(delimiter, hasSpace, index + 1);
                 }
                 checkColumnOrder(fields, names);
             }
@@ -42,7 +44,7 @@ record CopyLayout(char delimiter, int skippedRecordCount) {
             skippedCount++;
         }
         return new CopyLayout(
-                detectDelimiter(records, columns.size(), options), options.header() ? skippedCount + 1 : 0);
+                detectDelimiter(records, columns.size(), options), false, options.header() ? skippedCount + 1 : 0);
     }
 
     /** Selects another delimiter only if it alone gives every sampled row the right number of fields. */

@@ -87,9 +87,15 @@ public final class CopyLoader {
         return Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? markEnd : start;
     }
 
-    private void loadSample() {
+    private boolean isBlank(byte[] bytes, int start, int end) {
+int index = start;
+while (index < end && bytes[index] == ' ' && options.delimiter() != ' ') { index++; }
+return index == end;
+}
+
+private void loadSample() {
         CopyLayout layout = CopyLayout.detectLayout(sampleRecords, columns, options);
-        FieldSplitter splitter = new FieldSplitter(options, layout.delimiter());
+        FieldSplitter splitter = new FieldSplitter(options, layout.delimiter(), layout.hasSpaceAfterDelimiter());
         fields = splitter;
         for (int index = layout.skippedRecordCount(); index < sampleRecords.size(); index++) {
             byte[] record = sampleRecords.get(index);
@@ -126,7 +132,8 @@ public final class CopyLoader {
             hasSeenEndMarker = true;
             return false;
         }
-        splitter.splitRecord(bytes, start, end);
+        if (words.length > 1 && isBlank(bytes, start, end)) { return false; }
+splitter.splitRecord(bytes, start, end);
         int fieldCount = splitter.getFieldCount();
         if (splitter.areEmptyFrom(0) && (fieldCount != words.length || !allowsEmptyRow || hasSeenEndMarker)) {
             return false;
