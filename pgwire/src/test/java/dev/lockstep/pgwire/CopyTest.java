@@ -40,7 +40,7 @@ class CopyTest {
                 "id,payee_name,booked\n1,\"Smith, J\",2024-02-13\n2,,\n",
                 "\uFEFFid,payee_name,booked\r\n1,\"Smith, J\",2024-02-13\r\n2,,",
                 "id, payee_name, booked\n1, \"Smith, J\", 2024-02-13\n  \n2, , \n",
-"ID;Payee Name;Booked\r1;Smith, J;13.02.2024\r2;;\r",
+                "ID;Payee Name;Booked\r1;Smith, J;13.02.2024\r2;;\r",
                 "Payments,,\nFebruary\n\nid,payee_name,booked\n\n1,\"Smith, J\",13 Feb 2024,\n,,\n2,,\n\n",
                 "a\tb\tc\n1\tSmith, J\t2024/02/13\n2\t\t\n\\.\n"
             })

@@ -163,12 +163,15 @@ public final class Calls {
 
     /** Returns whether the operands are reals, apart from those of unknown type. With any other number a real is a double. */
     private static boolean areReals(List<Expression> operands) {
-        return operands.stream()
-                .map(Expression::type)
-                .filter(type -> type.kind() != TypeKind.UNKNOWN)
-                .distinct()
-                .toList()
-                .equals(List.of(DataType.REAL));
+        boolean hasReal = false;
+        for (Expression operand : operands) {
+            TypeKind kind = operand.type().kind();
+            if (kind != TypeKind.REAL && kind != TypeKind.UNKNOWN) {
+                return false;
+            }
+            hasReal |= kind == TypeKind.REAL;
+        }
+        return hasReal;
     }
 
     /** Gives both operands of a comparison one encoding. It adds no cast that would leave the words unchanged. */

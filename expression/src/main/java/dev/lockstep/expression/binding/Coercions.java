@@ -157,7 +157,16 @@ public final class Coercions {
             ValuePool pool = new ValuePool();
             return new Literal(Values.toObject(TextInput.parse(text, target, pool), target, pool), target);
         }
+        if (operand instanceof Literal(Long value, DataType _) && isUnboundedFixedPoint(target)) {
+            return new Literal(target.isInteger() ? value : BigDecimal.valueOf(value), target);
+        }
         return ConstantFolder.foldNode(new Cast(operand, target));
+    }
+
+    /** Returns whether {@code type} is fixed-point and holds every integer. */
+    private static boolean isUnboundedFixedPoint(DataType type) {
+        return type.kind() == TypeKind.BIGINT
+                || (type.kind() == TypeKind.NUMERIC && type.isFixedPoint() && type.precision() == DataType.UNSPECIFIED);
     }
 
     private static DataType mergeTypes(DataType left, DataType right) {

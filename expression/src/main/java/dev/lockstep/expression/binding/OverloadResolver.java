@@ -7,8 +7,11 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.function.FunctionRegistry;
 import dev.lockstep.expression.function.Overload;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -17,6 +20,11 @@ import java.util.stream.IntStream;
 
 /** Selects an overload by the steps of "Type Conversion" in PostgreSQL's manual. */
 final class OverloadResolver {
+    /** Every statement is bound on each execution. Only valid signatures are stored, so the map is bounded. */
+    private static final Map<Signature, Overload> RESOLUTIONS = new ConcurrentHashMap<>();
+
+    private record Signature(ScalarFunction function, List<TypeKind> argumentKinds) {}
+
     private final ScalarFunction function;
     private final List<DataType> argumentTypes;
     private List<Overload> candidates;
@@ -30,7 +38,10 @@ final class OverloadResolver {
     }
 
     static Overload resolveOverload(ScalarFunction function, List<DataType> argumentTypes) {
-        return new OverloadResolver(function, argumentTypes).selectCandidate();
+        List<TypeKind> kinds = new ArrayList<>(argumentTypes.size());
+        argumentTypes.forEach(type -> kinds.add(type.kind()));
+        return RESOLUTIONS.computeIfAbsent(
+                new Signature(function, kinds), _ -> new OverloadResolver(function, argumentTypes).selectCandidate());
     }
 
     static LockstepException createUndefinedError(String name, List<DataType> argumentTypes) {

@@ -84,10 +84,16 @@ final class CastLowering {
         }
         int scaleDelta = scale - FixedPointLowering.getScale(source);
         if (scaleDelta != 0 && Math.abs(scaleDelta) <= FixedPoint.MAX_LONG_DIGITS) {
-String methodName = scaleDelta > 0 ? "multiply" : "reduceScale";
-return Invocation.create(FixedPoint.class, methodName, target, List.of(operand), FixedPoint.getPowerOfTen(Math.abs(scaleDelta)));
-}
-return scaleDelta == 0 ? invokeCast("keepWord", operand, target)
+            String methodName = scaleDelta > 0 ? "multiply" : "reduceScale";
+            return Invocation.create(
+                    FixedPoint.class,
+                    methodName,
+                    target,
+                    List.of(operand),
+                    FixedPoint.getPowerOfTen(Math.abs(scaleDelta)));
+        }
+        return scaleDelta == 0
+                ? invokeCast("keepWord", operand, target)
                 : Invocation.create(FixedPoint.class, "rescale", target, List.of(operand), scaleDelta);
     }
 

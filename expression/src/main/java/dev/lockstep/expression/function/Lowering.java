@@ -2,6 +2,7 @@ package dev.lockstep.expression.function;
 
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
 import dev.lockstep.expression.Expression.Literal;
@@ -49,7 +50,26 @@ public final class Lowering {
 
     private static Invocation invokeOverload(Call call) {
         Overload overload = FunctionRegistry.getOverload(call);
-        return new Invocation(overload.method(), call.arguments(), List.of(), call.type(), true, overload.fallible());
+        boolean isFallible = overload.fallible() && !hasSafeConstants(call);
+        return new Invocation(overload.method(), call.arguments(), List.of(), call.type(), true, isFallible);
+    }
+
+    /** Recognizes common calls whose constant arguments rule out every error, so that the optimizer may move them. */
+    private static boolean hasSafeConstants(Call call) {
+        List<Expression> arguments = call.arguments();
+        return switch (call.function()) {
+            case LIKE, ILIKE ->
+                arguments.size() == 2
+                        && arguments.getLast() instanceof Literal(String pattern, DataType _)
+                        && !pattern.endsWith("\\");
+            case SUBSTRING -> arguments.getLast() instanceof Literal(Long length, DataType _) && length >= 0;
+            case EXTRACT, DATE_PART ->
+                arguments.getFirst() instanceof Literal(String fieldName, DataType _)
+                        && TemporalField.findByName(fieldName)
+                                .filter(field -> field == TemporalField.DAY || field.getLengthMonths() > 0)
+                                .isPresent();
+            default -> false;
+        };
     }
 
     private static Optional<Invocation> lowerFixedLengthTruncation(Call call) {

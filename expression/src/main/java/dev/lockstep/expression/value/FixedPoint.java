@@ -93,8 +93,8 @@ public final class FixedPoint {
         long quotient = dividend / divisor;
         long remainder = Math.abs(dividend - quotient * divisor);
         // Masks replace a branch that would be mispredicted for every second value.
-long roundsAwayMask = (Math.abs(divisor) - remainder - remainder - 1) >> 63;
-return quotient + (roundsAwayMask & ((dividend ^ divisor) >> 63 | 1));
+        long roundsAwayMask = (Math.abs(divisor) - remainder - remainder - 1) >> 63;
+        return quotient + (roundsAwayMask & ((dividend ^ divisor) >> 63 | 1));
     }
 
     /** Adds {@code scaleDelta} to the scale. Dropped digits round half away from zero. */
@@ -102,20 +102,25 @@ return quotient + (roundsAwayMask & ((dividend ^ divisor) >> 63 | 1));
         if (scaleDelta >= 0 && scaleDelta <= MAX_LONG_DIGITS) {
             return multiply(word, POWERS_OF_TEN[scaleDelta], pool);
         }
-        if (scaleDelta < 0 && scaleDelta >= -MAX_LONG_DIGITS) { return reduceScale(word, POWERS_OF_TEN[-scaleDelta], pool); }
+        if (scaleDelta < 0 && scaleDelta >= -MAX_LONG_DIGITS) {
+            return reduceScale(word, POWERS_OF_TEN[-scaleDelta], pool);
+        }
         BigDecimal scaled = new BigDecimal(IntegerWords.toBigInteger(word, pool), -scaleDelta);
         return IntegerWords.fromBigInteger(
                 scaled.setScale(0, RoundingMode.HALF_UP).unscaledValue(), pool);
     }
 
     /** Divides by a power of ten and rounds. The JIT compiler turns a constant divisor into a multiplication. */
-public static long reduceScale(long word, long divisor, ValuePool pool) {
-if (Words.isInline(word)) { return divideRounded(word, divisor); }
-BigDecimal quotient = new BigDecimal(IntegerWords.toBigInteger(word, pool)).divide(BigDecimal.valueOf(divisor), 0, RoundingMode.HALF_UP);
-return IntegerWords.fromBigInteger(quotient.unscaledValue(), pool);
-}
+    public static long reduceScale(long word, long divisor, ValuePool pool) {
+        if (Words.isInline(word)) {
+            return divideRounded(word, divisor);
+        }
+        BigDecimal quotient = new BigDecimal(IntegerWords.toBigInteger(word, pool))
+                .divide(BigDecimal.valueOf(divisor), 0, RoundingMode.HALF_UP);
+        return IntegerWords.fromBigInteger(quotient.unscaledValue(), pool);
+    }
 
-/** Returns the word if it is in the range of the fixed-point {@code type}, else an error word. */
+    /** Returns the word if it is in the range of the fixed-point {@code type}, else an error word. */
     public static long checkRange(long word, DataType type, ValuePool pool) {
         return switch (type.kind()) {
             case SMALLINT -> checkBits(word, Short.SIZE, pool);

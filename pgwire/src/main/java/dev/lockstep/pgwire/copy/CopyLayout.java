@@ -28,10 +28,10 @@ record CopyLayout(char delimiter, boolean hasSpaceAfterDelimiter, int skippedRec
         for (int index = 0; options.header() && index < records.size(); index++) {
             for (char delimiter : delimiters) {
                 List<String> rawFields = new FieldSplitter(options, delimiter).splitToStrings(records.get(index));
-List<String> fields = normalizeNames(rawFields);
+                List<String> fields = normalizeNames(rawFields);
                 if (fields.equals(names)) {
                     boolean hasSpace = rawFields.stream().skip(1).allMatch(field -> field.startsWith(" "));
-return new CopyLayout(delimiter, hasSpace, index + 1);
+                    return new CopyLayout(delimiter, hasSpace, index + 1);
                 }
                 checkColumnOrder(fields, names);
             }

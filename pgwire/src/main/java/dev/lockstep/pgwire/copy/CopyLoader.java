@@ -88,12 +88,14 @@ public final class CopyLoader {
     }
 
     private boolean isBlank(byte[] bytes, int start, int end) {
-int index = start;
-while (index < end && bytes[index] == ' ' && options.delimiter() != ' ') { index++; }
-return index == end;
-}
+        int index = start;
+        while (index < end && bytes[index] == ' ' && options.delimiter() != ' ') {
+            index++;
+        }
+        return index == end;
+    }
 
-private void loadSample() {
+    private void loadSample() {
         CopyLayout layout = CopyLayout.detectLayout(sampleRecords, columns, options);
         FieldSplitter splitter = new FieldSplitter(options, layout.delimiter(), layout.hasSpaceAfterDelimiter());
         fields = splitter;
@@ -132,8 +134,10 @@ private void loadSample() {
             hasSeenEndMarker = true;
             return false;
         }
-        if (words.length > 1 && isBlank(bytes, start, end)) { return false; }
-splitter.splitRecord(bytes, start, end);
+        if (words.length > 1 && isBlank(bytes, start, end)) {
+            return false;
+        }
+        splitter.splitRecord(bytes, start, end);
         int fieldCount = splitter.getFieldCount();
         if (splitter.areEmptyFrom(0) && (fieldCount != words.length || !allowsEmptyRow || hasSeenEndMarker)) {
             return false;

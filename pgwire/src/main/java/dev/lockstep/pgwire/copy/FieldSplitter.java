@@ -22,7 +22,7 @@ final class FieldSplitter {
     private final char delimiter;
     private final byte[] nullText;
     private final boolean isCsv;
-private final boolean skipsSpace;
+    private final boolean skipsSpace;
     private int[] starts = new int[8];
     private int[] lengths = new int[8];
     private int fieldCount;
@@ -31,11 +31,13 @@ private final boolean skipsSpace;
     private int readIndex;
     private int writeIndex;
 
-    FieldSplitter(CopyOptions options, char delimiter) { this(options, delimiter, false); }
+    FieldSplitter(CopyOptions options, char delimiter) {
+        this(options, delimiter, false);
+    }
 
-/** {@code skipsSpace} makes one space after a delimiter part of the delimiter. */
-FieldSplitter(CopyOptions options, char delimiter, boolean skipsSpace) {
-this.skipsSpace = skipsSpace;
+    /** {@code skipsSpace} makes one space after a delimiter part of the delimiter. */
+    FieldSplitter(CopyOptions options, char delimiter, boolean skipsSpace) {
+        this.skipsSpace = skipsSpace;
         this.options = options;
         this.delimiter = delimiter;
         nullText = options.nullText().getBytes(UTF_8);
@@ -46,8 +48,10 @@ this.skipsSpace = skipsSpace;
         bytes = record;
         fieldCount = 0;
         for (readIndex = start; readIndex <= end; readIndex++) {
-            if (skipsSpace && readIndex > start && readIndex < end && bytes[readIndex] == ' ') { readIndex++; }
-int fieldStart = readIndex;
+            if (skipsSpace && readIndex > start && readIndex < end && bytes[readIndex] == ' ') {
+                readIndex++;
+            }
+            int fieldStart = readIndex;
             writeIndex = fieldStart;
             if (isAtNull(end)) {
                 readIndex += nullText.length;
