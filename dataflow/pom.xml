@@ -23,4 +23,18 @@
       <artifactId>lockstep-change</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <!-- Small test inputs then exercise both the interpreted and the generated code. -->
+            <lockstep.compileThresholdRows>40</lockstep.compileThresholdRows>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

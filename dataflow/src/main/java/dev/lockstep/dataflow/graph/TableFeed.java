@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.graph;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.join.LookupJoin;
+import dev.lockstep.dataflow.operator.ScanOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -50,7 +51,8 @@ final class TableFeed {
     void pushToScans(TableDelta delta) {
         for (Subscriber scan : scans) {
             if (delta.affects(scan.columns())) {
-                scan.operator().push(0, delta.getRows());
+                scan.operator()
+                        .push(delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, delta.getRows());
             }
         }
     }

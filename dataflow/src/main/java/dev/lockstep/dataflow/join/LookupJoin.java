@@ -7,12 +7,14 @@ import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.dataflow.runtime.UniqueTable;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.state.RowTable;
 import java.util.BitSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LookupJoin extends JoinOperator {
     private final Arrangement left;
+    /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
+    private final @Nullable RowAccumulator leftDelta;
+
     private final RowTable right;
     /** For each right column, the right table's column. */
     private final int[] rightTableColumns;
@@ -44,7 +49,8 @@ public final class LookupJoin extends JoinOperator {
             int[] rightTableColumns,
             @Nullable OwnRight ownRight) {
         super(context, join);
-        this.left = new Arrangement(context, "left", Arrangement.Shape.of(context.getInput(0)), leftKeys, false);
+        this.left = new Arrangement(context, "left", context.getInputShape(0), leftKeys, false);
+        this.leftDelta = context.getInputShape(0).uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
         this.right = right;
         this.rightTableColumns = rightTableColumns;
         this.ownRight = ownRight;
@@ -62,17 +68,18 @@ public final class LookupJoin extends JoinOperator {
     }
 
     public static LookupJoin createWithOwnTable(OperatorContext context, Operator.Join join) {
-        Arrangement.Shape shape = Arrangement.Shape.of(context.getInput(1));
-        UniqueTable rows = new UniqueTable(context, "right", shape, Ints.toArray(join.rightKeys()), false);
-        int[] tableColumns =
-                IntStream.range(0, shape.valueCount()).map(rows::getTableColumn).toArray();
+        StreamShape shape = context.getInputShape(1);
+        UniqueTable rows =
+                new UniqueTable(context, "right", shape, Ints.toArray(join.rightKeys()), UnaryOperator.identity());
         OwnRight ownRight = new OwnRight(rows, context.createAccumulator(shape.valueCount(), 0));
-        return new LookupJoin(context, join, rows.getTable(), tableColumns, ownRight);
+        return new LookupJoin(context, join, rows.getTable(), rows.listTableColumns(), ownRight);
     }
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
-        if (inputIndex == LEFT_INPUT) {
+        if (inputIndex == LEFT_INPUT && leftDelta != null) {
+            leftDelta.addRows(context.removeErrorRows(rows, leftKeys));
+        } else if (inputIndex == LEFT_INPUT) {
             joinLeftChunk(context.removeErrorRows(rows, leftKeys));
         } else if (ownRight == null) {
             joinRightChunk(rows);
@@ -83,7 +90,10 @@ public final class LookupJoin extends JoinOperator {
 
     @Override
     protected void flush() {
-        if (ownRight != null && ownRight.delta().getSize() > 0) {
+        if (leftDelta != null && !leftDelta.isEmpty()) {
+            leftDelta.drain(this::joinLeftChunk);
+        }
+        if (ownRight != null && !ownRight.delta().isEmpty()) {
             ownRight.delta().drain(chunk -> {
                 ownRight.rows().addRows(chunk);
                 joinRightChunk(chunk);

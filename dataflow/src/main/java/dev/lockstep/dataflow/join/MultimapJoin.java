@@ -35,8 +35,8 @@ public final class MultimapJoin extends JoinOperator {
     public MultimapJoin(OperatorContext context, Operator.Join join) {
         super(context, join);
         countsMatches = kind != JoinKind.INNER && hasResidual();
-        left = new Arrangement(context, "left", Arrangement.Shape.of(context.getInput(0)), leftKeys, countsMatches);
-        right = new Arrangement(context, "right", Arrangement.Shape.of(context.getInput(1)), rightKeys, false);
+        left = new Arrangement(context, "left", context.getInputShape(0).withoutUniqueKey(), leftKeys, countsMatches);
+        right = new Arrangement(context, "right", context.getInputShape(1).withoutUniqueKey(), rightKeys, false);
         leftDelta = context.createAccumulator(leftCount, measureCount);
         rightDelta = context.createAccumulator(rightCount, 0);
         changedKeys = context.createAccumulator(rightKeys.length, 0);
@@ -53,7 +53,7 @@ public final class MultimapJoin extends JoinOperator {
 
     @Override
     protected void flush() {
-        if (leftDelta.getSize() == 0 && rightDelta.getSize() == 0) {
+        if (leftDelta.isEmpty() && rightDelta.isEmpty()) {
             return;
         }
         pairCount = 0;

@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.RowTable;
@@ -35,9 +36,8 @@ public final class AggregateOperator extends StreamOperator {
         keyCount = input.valueTypes().size();
         measureTypes = input.measureTypes();
         delta = context.createAccumulator(keyCount, measureTypes.size());
-        layout = TableLayout.of(keyCount, 1 + measureTypes.size())
-                .withPartitioning(
-                        OperatorContext.derivePartitioning(input.distribution(), Batches.listRange(0, keyCount)))
+        layout = context.getInputShape(0)
+                .createLayout(Batches.listRange(0, keyCount), 1 + measureTypes.size())
                 .withGroupWidth(keyCount > 1 ? 1 : TableLayout.NO_GROUPS);
         table = context.openTable("groups", layout);
     }
@@ -69,64 +69,89 @@ public final class AggregateOperator extends StreamOperator {
 
     @Override
     protected void flush() {
-        if (keyCount == 0 && table.getRowCount() == 0 && context.getShard().ownsEmptyKey()) {
-            Batch output = scratch.allocateBatch(layout.getWidth());
-            table.readRows(new int[] {table.findOrInsert(new long[0])}, 1, output);
-            emitGroups(output);
+        if (keyCount == 0) {
+            flushGlobalGroup();
+        } else if (!delta.isEmpty()) {
+            delta.drain(MAX_GROUPS_PER_CHUNK, chunkApplier);
         }
-        if (delta.getSize() > 0) {
-            delta.drain(chunkApplier);
+    }
+
+    /** The only group exists even without rows, so its first output has no old row to retract. */
+    private void flushGlobalGroup() {
+        if (table.getRowCount() > 0) {
+            delta.drain(changes -> emitRows(updateGroups(changes, scratch.allocateIndexes())));
+        } else if (context.getShard().ownsEmptyKey()) {
+            int[] rows = {table.findOrInsert(new long[0])};
+            delta.drain(changes -> updateGroups(changes, rows));
+            Batch output = scratch.allocateBatch(layout.getWidth());
+            table.readRows(rows, 1, output);
+            emitRows(output);
         }
     }
 
     private void applyChunk(Batch changes) {
         int[] rows = scratch.allocateIndexes();
-        Batch output = scratch.allocateBatch(layout.getWidth());
-        table.findOrInsertAll(changes.getColumns(), changes.getRowCount(), rows);
-        for (int from = 0; from < changes.getRowCount(); from += MAX_GROUPS_PER_CHUNK) {
-            int to = Math.min(changes.getRowCount(), from + MAX_GROUPS_PER_CHUNK);
-            output.clear();
-            for (int index = from; index < to; index++) {
-                applyChange(changes, index, rows[index], output);
+        Batch updates = updateGroups(changes, rows);
+        long[] counts = updates.getColumn(keyCount);
+        int[] selection = scratch.allocateIndexes();
+        int count = 0;
+        for (int index = 0; index < updates.getRowCount(); index++) {
+            selection[count] = index;
+            count += counts[index] == 0 ? 0 : 1;
+        }
+        for (int index = 0; count < updates.getRowCount() && index < changes.getRowCount(); index++) {
+            if (counts[2 * index + 1] == 0) {
+                table.remove(rows[index]);
             }
-            emitGroups(output);
         }
+        emitRows(scratch.selectRows(updates, selection, count));
     }
 
-    private void applyChange(Batch changes, int index, int row, Batch output) {
-        long[][] source = changes.getColumns();
-        long[][] target = output.getColumns();
-        long oldCount = table.get(row, keyCount);
-        long newCount = Math.addExact(oldCount, changes.getWeight(index));
-        int oldIndex = output.getRowCount();
-        int newIndex = oldCount != 0 || keyCount == 0 ? oldIndex + 1 : oldIndex;
+    /** Adds the changes to the groups, whose row ids it sets, and returns each group's old and new stored row. */
+    private Batch updateGroups(Batch changes, int[] rows) {
+        int count = changes.getRowCount();
+        table.findOrInsertAll(changes.getColumns(), count, rows);
+        long[][] updates = scratch.allocateColumns(layout.getWidth());
         for (int column = 0; column < keyCount; column++) {
-            long key = source[column][index];
-            target[column][oldIndex] = key;
-            target[column][newIndex] = key;
+            duplicateWords(changes.getColumn(column), count, updates[column]);
         }
-        target[keyCount][oldIndex] = oldCount;
-        target[keyCount][newIndex] = newCount;
-        table.set(row, keyCount, newCount);
-        for (int column = keyCount + 1; column < target.length; column++) {
-            long oldSum = table.get(row, column);
-            long newSum = Measures.add(oldSum, source[column - 1][index], pool);
-            target[column][oldIndex] = oldSum;
-            target[column][newIndex] = newSum;
-            table.set(row, column, newSum);
+        addCounts(changes.getWeights(), rows, count, updates[keyCount]);
+        for (int column = keyCount + 1; column < updates.length; column++) {
+            addMeasures(changes.getColumn(column - 1), rows, count, column, updates[column]);
         }
-        output.getWeights()[oldIndex] = -1;
-        output.getWeights()[newIndex] = 1;
-        if (newCount != 0 || keyCount == 0) {
-            output.setRowCount(newIndex + 1);
-        } else {
-            output.setRowCount(newIndex);
-            table.remove(row);
+        return Updates.createBatch(updates, count);
+    }
+
+    private static void duplicateWords(long[] words, int count, long[] pairs) {
+        for (int index = 0; index < count; index++) {
+            pairs[2 * index] = words[index];
+            pairs[2 * index + 1] = words[index];
         }
     }
 
-    private void emitGroups(Batch output) {
-        finishSums(output);
-        emit(output);
+    private void addCounts(long[] weights, int[] rows, int count, long[] pairs) {
+        for (int index = 0; index < count; index++) {
+            long oldCount = table.get(rows[index], keyCount);
+            pairs[2 * index] = oldCount;
+            pairs[2 * index + 1] = Math.addExact(oldCount, weights[index]);
+            if (weights[index] != 0) {
+                table.set(rows[index], keyCount, pairs[2 * index + 1]);
+            }
+        }
+    }
+
+    private void addMeasures(long[] measures, int[] rows, int count, int column, long[] pairs) {
+        for (int index = 0; index < count; index++) {
+            long oldSum = table.get(rows[index], column);
+            long newSum = Measures.add(oldSum, measures[index], pool);
+            pairs[2 * index] = oldSum;
+            pairs[2 * index + 1] = newSum;
+            table.set(rows[index], column, newSum);
+        }
+    }
+
+    private void emitRows(Batch storedRows) {
+        finishSums(storedRows);
+        emit(storedRows);
     }
 }

@@ -2,8 +2,10 @@ package dev.lockstep.dataflow.operator;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.codegen.CombineLoop;
+import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.GeneratedLoop;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -19,9 +21,13 @@ import java.util.List;
 /**
  * Stateless partial aggregation: each row becomes its keys and measures, and adjacent rows with equal keys add up, so an
  * update that changes only summed columns becomes one row of weight 0. A hashed combine also adds up all rows of a
- * timestamp, unless its only consumer does that itself.
+ * timestamp, unless its only consumer does that itself; it stops for a while whenever that removes few rows.
  */
 public final class CombineOperator extends StreamOperator {
+    private static final int MIN_SAMPLE_ROWS = 64;
+    private static final double MAX_DISTINCT_FRACTION = 0.85;
+    private static final int BYPASS_STEP_COUNT = 50;
+
     private final int keyCount;
     private final int inputValueCount;
     private final List<Measure> measures;
@@ -29,7 +35,13 @@ public final class CombineOperator extends StreamOperator {
     private final ColumnEvaluator evaluator;
 
     private final RowAccumulator sums;
+    private final GeneratedLoop<CombineLoop> generated;
+    /** Whether every output column is an input column. */
+    private final boolean isProjection;
+
     private boolean isHashed;
+    private long summedRowCount;
+    private int bypassStepCount;
 
     public CombineOperator(OperatorContext context, Operator.Combine combine) {
         super(context);
@@ -46,6 +58,10 @@ public final class CombineOperator extends StreamOperator {
             }
         }
         evaluator = new ColumnEvaluator(expressions, context);
+        generated = new GeneratedLoop<>(
+                context, constants -> CombineLoop.compile(combine, expressions, context.getInput(0), constants));
+        isProjection = expressions.size() == keyCount
+                && expressions.stream().allMatch(Expression.ColumnReference.class::isInstance);
         sums = context.createAccumulator(keyCount, measures.size());
     }
 
@@ -56,8 +72,9 @@ public final class CombineOperator extends StreamOperator {
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
-        Batch combined = mergeAdjacentRows(evaluateRows(rows));
-        if (isHashed) {
+        Batch combined = combineRows(rows);
+        if (isHashed && bypassStepCount == 0) {
+            summedRowCount += combined.getRowCount();
             sums.addRows(combined);
         } else {
             emit(combined);
@@ -66,9 +83,29 @@ public final class CombineOperator extends StreamOperator {
 
     @Override
     protected void flush() {
-        if (sums.getSize() > 0) {
-            sums.drain(this::emit);
+        if (sums.isEmpty()) {
+            bypassStepCount = Math.max(0, bypassStepCount - 1);
+            return;
         }
+        if (summedRowCount >= MIN_SAMPLE_ROWS && sums.getSize() > MAX_DISTINCT_FRACTION * summedRowCount) {
+            bypassStepCount = BYPASS_STEP_COUNT;
+        }
+        summedRowCount = 0;
+        sums.drain(this::emit);
+    }
+
+    private Batch combineRows(Batch rows) {
+        // Without retractions there are no updates to merge.
+        if (isProjection && !Batches.containsRetraction(rows)) {
+            return evaluateRows(rows);
+        }
+        CombineLoop loop = generated.getLoop(rows.getRowCount());
+        if (loop == null) {
+            return mergeAdjacentRows(evaluateRows(rows));
+        }
+        Batch combined = scratch.allocateBatch(keyCount + measures.size());
+        loop.combineRows(rows, combined, generated.getConstants(), pool);
+        return combined;
     }
 
     private Batch evaluateRows(Batch rows) {
@@ -99,10 +136,7 @@ public final class CombineOperator extends StreamOperator {
     private long[] applyConditions(long[] terms, long[] conditions, Batch rows) {
         long[] selected = scratch.allocateColumn();
         for (int row = 0; row < rows.getRowCount(); row++) {
-            long condition = conditions[row];
-            selected[row] = Words.isError(condition)
-                    ? Measures.multiply(Measures.fromFixedPoint(condition, pool), rows.getWeight(row), pool)
-                    : terms[row] & -(condition & 1);
+            selected[row] = CombineLoop.applyCondition(terms[row], conditions[row], rows.getWeight(row), pool);
         }
         return selected;
     }

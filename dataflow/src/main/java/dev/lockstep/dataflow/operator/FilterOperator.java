@@ -2,7 +2,9 @@ package dev.lockstep.dataflow.operator;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.codegen.FilterLoop;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.GeneratedLoop;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.plan.physical.Operator;
@@ -11,18 +13,32 @@ import java.util.List;
 /** dOut = the rows of dIn for which the predicate is true. */
 public final class FilterOperator extends StreamOperator {
     private final ColumnEvaluator predicate;
+    private final GeneratedLoop<FilterLoop> generated;
     private final boolean keepErrors;
 
     public FilterOperator(OperatorContext context, Operator.Filter filter) {
         super(context);
         predicate = new ColumnEvaluator(List.of(filter.predicate()), context);
+        generated = new GeneratedLoop<>(context, constants -> FilterLoop.compile(filter.predicate(), constants));
         keepErrors = filter.keepErrors();
     }
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
-        long[] results = predicate.evaluate(rows)[0];
         int[] selection = scratch.allocateIndexes();
+        FilterLoop loop = generated.getLoop(rows.getRowCount());
+        int count = loop == null ? -1 : loop.selectRows(rows, selection, generated.getConstants(), pool);
+        if (count < 0) {
+            count = selectRows(rows, selection);
+        }
+        if (count > 0) {
+            emit(scratch.selectRows(rows, selection, count));
+        }
+    }
+
+    /** The general path, which handles errors. */
+    private int selectRows(Batch rows, int[] selection) {
+        long[] results = predicate.evaluate(rows)[0];
         int count = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
             long result = results[row];
@@ -35,8 +51,6 @@ public final class FilterOperator extends StreamOperator {
                 context.addError(result, rows.getWeight(row));
             }
         }
-        if (count > 0) {
-            emit(scratch.selectRows(rows, selection, count));
-        }
+        return count;
     }
 }

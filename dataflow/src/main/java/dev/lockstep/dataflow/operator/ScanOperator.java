@@ -10,6 +10,9 @@ import dev.lockstep.plan.physical.Operator;
 
 /** Projects a base table's delta, and drops the updates that leave the projected columns unchanged. */
 public final class ScanOperator extends StreamOperator {
+    /** The input index of a chunk that has no such updates, or too few to look for. */
+    public static final int ALL_ROWS_CHANGED = 1;
+
     private final int[] columns;
 
     public ScanOperator(OperatorContext context, Operator.Scan scan) {
@@ -19,6 +22,7 @@ public final class ScanOperator extends StreamOperator {
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
-        emit(Updates.dropUnchanged(Batches.projectColumns(rows, columns), scratch));
+        Batch projected = Batches.projectColumns(rows, columns);
+        emit(inputIndex == ALL_ROWS_CHANGED ? projected : Updates.dropUnchanged(projected, scratch));
     }
 }

@@ -6,6 +6,7 @@ import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -36,8 +37,8 @@ public final class TemporalFilterOperator extends StreamOperator {
         comparison = filter.comparison();
         holdsBeforeCrossing = comparison == Operator.Comparison.LESS || comparison == Operator.Comparison.LESS_OR_EQUAL;
         valueCount = context.getNode().valueTypes().size();
-        Arrangement.Shape shape =
-                new Arrangement.Shape(valueCount + 1, 0, context.getInput(0).distribution());
+        StreamShape shape =
+                context.getInputShape(0).withValueCount(valueCount + 1).withoutUniqueKey();
         pendingRows = new Arrangement(context, "pending", shape, new int[] {valueCount}, false);
         RowTable table = pendingRows.getTable();
         for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
-import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -47,7 +46,7 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
             OperatorContext context, Operator.OrderedAggregate aggregate, List<Expression> columns) {
         super(
                 context,
-                new Arrangement.Shape(columns.size(), 0, context.getInput(0).distribution()),
+                context.getInputShape(0).withValueCount(columns.size()).withoutUniqueKey(),
                 Batches.listRange(0, aggregate.keyCount()));
         keyCount = aggregate.keyCount();
         storedColumns = new ColumnEvaluator(columns, context);

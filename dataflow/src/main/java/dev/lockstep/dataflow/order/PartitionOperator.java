@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.StreamShape;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     private final int width;
     private Batch outputChunk = new Batch(0);
 
-    PartitionOperator(OperatorContext context, Arrangement.Shape shape, int[] partitionColumns) {
+    PartitionOperator(OperatorContext context, StreamShape shape, int[] partitionColumns) {
         super(context);
         this.partitionColumns = partitionColumns;
         width = shape.valueCount();
@@ -71,7 +72,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     @Override
     protected final void flush() {
-        if (input.getSize() == 0) {
+        if (input.isEmpty()) {
             return;
         }
         Batch delta = new Batch(width, input.getSize());

@@ -2,7 +2,6 @@ package dev.lockstep.dataflow.order;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
-import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.plan.physical.Operator;
@@ -23,7 +22,7 @@ public final class TopKOperator extends PartitionOperator<TopKOperator.Prefixes>
     record Prefixes(@Nullable TopRows skipped, @Nullable TopRows included) {}
 
     public TopKOperator(OperatorContext context, Operator.TopK topK) {
-        super(context, Arrangement.Shape.of(context.getInput(0)), Ints.toArray(topK.partitionColumns()));
+        super(context, context.getInputShape(0), Ints.toArray(topK.partitionColumns()));
         this.topK = topK;
         List<RowOrdering.Key> keys =
                 topK.ordering().stream().map(RowOrdering.Key::of).toList();

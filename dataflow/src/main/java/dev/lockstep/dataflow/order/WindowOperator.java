@@ -3,7 +3,6 @@ package dev.lockstep.dataflow.order;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
-import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.expression.Expression;
@@ -34,7 +33,7 @@ public final class WindowOperator extends PartitionOperator<SortedPartition> {
     private WindowOperator(OperatorContext context, Operator.Window window, List<Expression> columns) {
         super(
                 context,
-                new Arrangement.Shape(columns.size(), 0, context.getInput(0).distribution()),
+                context.getInputShape(0).withValueCount(columns.size()),
                 Ints.toArray(window.partitionColumns()));
         inputCount = context.getInput(0).valueTypes().size();
         storedColumns = new ColumnEvaluator(columns, context);

@@ -1,23 +1,23 @@
 package dev.lockstep.dataflow.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.Measures;
-import dev.lockstep.plan.physical.Distribution;
-import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The integral of a stream, indexed by some of its value columns. A stored row is the group key, the other value
  * columns, the weight, the measures and optionally one counter that belongs to the owner. A row is removed when its
- * weight and measures are all 0.
+ * weight and measures are all 0. A stream with a unique key is stored in a {@link UniqueTable} instead, where an update
+ * is written in place.
  */
 public final class Arrangement {
     private final RowTable table;
@@ -31,47 +31,41 @@ public final class Arrangement {
     private final int valueCount;
     private final int measureCount;
 
-    /** The columns and distribution of the arranged stream. */
-    public record Shape(int valueCount, int measureCount, Distribution distribution) {
-        public static Shape of(PhysicalNode node) {
-            return new Shape(node.valueTypes().size(), node.measureTypes().size(), node.distribution());
-        }
-    }
+    /** Stores the rows instead if they have a unique key. */
+    private final @Nullable UniqueTable uniqueRows;
 
-    public Arrangement(OperatorContext context, String role, Shape shape, int[] groupColumns, boolean hasCounter) {
+    public Arrangement(
+            OperatorContext context, String role, StreamShape shape, int[] groupColumns, boolean hasCounter) {
         pool = context.getShard().getPool();
         scratch = context.getShard().scratch();
         valueCount = shape.valueCount();
         measureCount = shape.measureCount();
-        storedColumns = moveToFront(groupColumns, valueCount);
-        tableColumns = IntStream.range(0, valueCount + measureCount)
-                .map(column -> column < valueCount
-                        ? Ints.indexOf(storedColumns, column)
-                        : storedColumns.length + 1 + column - valueCount)
-                .toArray();
-        TableLayout layout = TableLayout.of(storedColumns.length, 1 + measureCount + (hasCounter ? 1 : 0))
-                .withGroupWidth(groupColumns.length)
-                .withPartitioning(OperatorContext.derivePartitioning(shape.distribution(), storedColumns));
-        table = context.openTable(role, layout);
-    }
-
-    /** Returns {@code leadingColumns} followed by the other columns below {@code columnCount}. */
-    public static int[] moveToFront(int[] leadingColumns, int columnCount) {
-        IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(leadingColumns, column));
-        return Ints.concat(leadingColumns, others.toArray());
+        storedColumns = shape.extendToAllColumns(groupColumns);
+        if (shape.uniqueKey() == null) {
+            uniqueRows = null;
+            TableLayout layout = shape.createLayout(storedColumns, 1 + measureCount + (hasCounter ? 1 : 0));
+            table = context.openTable(role, layout.withGroupWidth(groupColumns.length));
+            tableColumns =
+                    Batches.listRange(storedColumns.length + 1 - valueCount, storedColumns.length + 1 + measureCount);
+            for (int column = 0; column < valueCount; column++) {
+                tableColumns[column] = Ints.indexOf(storedColumns, column);
+            }
+        } else {
+            checkArgument(!hasCounter, "rows with a unique key have no counter");
+            int[] keyColumns = shape.extendToUniqueKey(groupColumns);
+            uniqueRows = new UniqueTable(
+                    context, role, shape, keyColumns, layout -> layout.withGroupWidth(groupColumns.length));
+            table = uniqueRows.getTable();
+            tableColumns = uniqueRows.listTableColumns();
+        }
     }
 
     public RowTable getTable() {
         return table;
     }
 
-    /** Returns the table's column that holds a column of the stream. */
-    public int getTableColumn(int streamColumn) {
-        return tableColumns[streamColumn];
-    }
-
     public long getWeight(int row) {
-        return table.get(row, storedColumns.length);
+        return uniqueRows == null ? table.get(row, storedColumns.length) : 1;
     }
 
     public long getCounter(int row) {
@@ -101,14 +95,19 @@ public final class Arrangement {
             for (int column = 0; column < columns.length; column++) {
                 columns[column][index] = Memory.getWord(address, tableColumns[column]);
             }
-            weights[index] = Memory.getWord(address, storedColumns.length);
+            weights[index] = getWeight(rows[index]);
         }
         chunk.setRowCount(count);
         return chunk;
     }
 
+    /** Adds a chunk, which must be part of a consolidated delta if the stream has a unique key. */
     public void addRows(Batch delta) {
-        addRows(delta, null);
+        if (uniqueRows == null) {
+            addRows(delta, null);
+        } else {
+            uniqueRows.addRows(delta);
+        }
     }
 
     /** Adds a chunk, and sets each row's counter to its element of {@code counters}. */

@@ -33,6 +33,15 @@ public final class Batches {
         target.setRowCount(offset + count);
     }
 
+    public static boolean containsRetraction(Batch rows) {
+        long[] weights = rows.getWeights();
+        long bits = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            bits |= weights[row];
+        }
+        return bits < 0;
+    }
+
     /** Returns whether the first {@code count} words contain an error value. */
     private static boolean containsError(long[] words, int count) {
         // Subtracting 1 wraps NULL around to the largest word, which leaves the errors as the smallest.

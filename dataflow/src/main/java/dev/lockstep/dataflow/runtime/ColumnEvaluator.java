@@ -13,9 +13,6 @@ import java.util.List;
  * are interpreted until they have seen enough rows to repay compiling them, so that short queries start at once.
  */
 public final class ColumnEvaluator {
-    /** The number of rows after which an operator switches to generated code. */
-    public static final int COMPILE_THRESHOLD_ROWS = 1024;
-
     private static final int COMPUTED = -1;
 
     private final OperatorContext context;
@@ -54,9 +51,9 @@ public final class ColumnEvaluator {
     }
 
     private Batch computeColumns(Batch rows) {
-        if (interpretedRowCount < COMPILE_THRESHOLD_ROWS) {
+        if (interpretedRowCount < GeneratedLoop.COMPILE_THRESHOLD_ROWS) {
             interpretedRowCount += rows.getRowCount();
-            if (interpretedRowCount >= COMPILE_THRESHOLD_ROWS) {
+            if (interpretedRowCount >= GeneratedLoop.COMPILE_THRESHOLD_ROWS) {
                 kernel = KernelCompiler.compile(
                         Expressions.TRUE, computed, context.getShard().getPool());
                 context.addCleanup(kernel::close);

@@ -1,14 +1,11 @@
 package dev.lockstep.dataflow.runtime;
 
-import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.Words;
-import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +17,7 @@ public final class OperatorContext {
     private final ShardContext shard;
     private final PhysicalNode node;
     private final List<PhysicalNode> inputs;
+    private final List<StreamShape> inputShapes;
     private final int inputKeyCount;
     private final String stateName;
     private final long owner;
@@ -32,6 +30,8 @@ public final class OperatorContext {
         this.shard = shard;
         this.node = node;
         this.inputs = node.inputs().stream().map(plan.nodes()::get).toList();
+        this.inputShapes =
+                inputs.stream().map(input -> StreamShape.of(plan, input)).toList();
         this.inputKeyCount = !inputs.isEmpty() && inputs.getFirst().operator() instanceof Operator.Aggregate
                 ? plan.getInput(inputs.getFirst(), 0).valueTypes().size()
                 : 0;
@@ -51,6 +51,10 @@ public final class OperatorContext {
 
     public PhysicalNode getInput(int inputIndex) {
         return inputs.get(inputIndex);
+    }
+
+    public StreamShape getInputShape(int inputIndex) {
+        return inputShapes.get(inputIndex);
     }
 
     /** Returns the number of group keys of the first input, if that is an aggregate. */
@@ -77,15 +81,6 @@ public final class OperatorContext {
 
     public List<RowTable> getTables() {
         return tables;
-    }
-
-    /** Returns how to restore a table whose key words are the given columns of a stream with this distribution. */
-    public static Partitioning derivePartitioning(Distribution distribution, int[] keyColumns) {
-        int[] positions = distribution.columns().stream()
-                .mapToInt(column -> Ints.indexOf(keyColumns, column))
-                .toArray();
-        boolean isHashed = distribution.hashed() && !Ints.contains(positions, -1);
-        return isHashed ? Partitioning.byColumns(positions) : Partitioning.LOCAL;
     }
 
     public RowAccumulator createAccumulator(int keyCount, int measureCount) {

@@ -4,6 +4,8 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** The integral of a stream that has at most one row, of weight 1, per key. A stored row is the key, then the rest. */
 public final class UniqueTable {
@@ -11,25 +13,32 @@ public final class UniqueTable {
     private final Scratch scratch;
     private final int[] keyColumns;
     private final int[] storedColumns;
+    private final int valueCount;
 
+    /** @param layoutOptions adds a group index or versioning to the table's layout */
     public UniqueTable(
-            OperatorContext context, String role, Arrangement.Shape shape, int[] keyColumns, boolean isVersioned) {
+            OperatorContext context,
+            String role,
+            StreamShape shape,
+            int[] keyColumns,
+            UnaryOperator<TableLayout> layoutOptions) {
         this.scratch = context.getShard().scratch();
         this.keyColumns = keyColumns;
-        this.storedColumns = Arrangement.moveToFront(keyColumns, shape.valueCount());
-        TableLayout layout = TableLayout.of(keyColumns.length, storedColumns.length - keyColumns.length)
-                .withPartitioning(OperatorContext.derivePartitioning(shape.distribution(), keyColumns))
-                .withVersioning(isVersioned);
-        this.table = context.openTable(role, layout);
+        this.storedColumns = shape.extendToAllColumns(keyColumns);
+        this.valueCount = shape.valueCount();
+        this.table = context.openTable(
+                role, layoutOptions.apply(shape.createLayout(keyColumns, storedColumns.length - keyColumns.length)));
     }
 
     public RowTable getTable() {
         return table;
     }
 
-    /** Returns the table's column that holds a column of the stream. */
-    public int getTableColumn(int streamColumn) {
-        return Ints.indexOf(storedColumns, streamColumn);
+    /** Returns, for each column of the stream, the table's column that holds it. */
+    public int[] listTableColumns() {
+        return IntStream.range(0, valueCount)
+                .map(column -> Ints.indexOf(storedColumns, column))
+                .toArray();
     }
 
     /** Applies a chunk of a consolidated delta, in which a key's new row may precede the retraction of its old row. */

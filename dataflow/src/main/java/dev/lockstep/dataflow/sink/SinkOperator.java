@@ -8,12 +8,12 @@ import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.read.ViewSource;
-import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.physical.Distribution;
@@ -56,9 +56,10 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         List<Expression> columns = new ArrayList<>(sink.expressions());
         if (storesRows && !sink.readsInputState()) {
             Distribution distribution = addDistributionColumns(context.getInput(0), columns);
-            Arrangement.Shape shape = new Arrangement.Shape(columns.size(), 0, distribution);
+            StreamShape shape = new StreamShape(
+                    columns.size(), 0, distribution, sink.uniqueKey().isEmpty() ? null : sink.uniqueKey());
             for (Operator.Route route : sink.routes()) {
-                storedViews.add(new ViewRows(context, route.viewId(), shape, sink.uniqueKey()));
+                storedViews.add(new ViewRows(context, route.viewId(), shape));
             }
         }
         mapper = new ViewMapper(context, sink, columns);
@@ -186,7 +187,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     @Override
     protected void flush() {
-        if (pendingRows != null && pendingRows.getSize() > 0) {
+        if (pendingRows != null && !pendingRows.isEmpty()) {
             pendingRows.drain(this::publishPendingRows);
         }
     }

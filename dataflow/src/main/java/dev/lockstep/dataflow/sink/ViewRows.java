@@ -3,17 +3,15 @@ package dev.lockstep.dataflow.sink;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.dataflow.read.ViewSource;
-import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.dataflow.runtime.UniqueTable;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.state.RowTable;
-import dev.lockstep.state.TableLayout;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,24 +27,18 @@ final class ViewRows {
     private final int[] keyColumns;
 
     /** @param shape the view's columns, followed by any others that its distribution refers to */
-    ViewRows(OperatorContext context, int viewId, Arrangement.Shape shape, List<Integer> uniqueKey) {
+    ViewRows(OperatorContext context, int viewId, StreamShape shape) {
         scratch = context.getShard().scratch();
         viewTypes = context.getNode().valueTypes();
         width = shape.valueCount();
         String role = "view/" + viewId;
-        if (uniqueKey.isEmpty()) {
+        if (shape.uniqueKey() == null) {
             keyColumns = Batches.listRange(0, width);
             uniqueRows = null;
-            TableLayout layout = TableLayout.of(width, 1)
-                    .withPartitioning(OperatorContext.derivePartitioning(shape.distribution(), keyColumns))
-                    .withVersioning(true);
-            table = context.openTable(role, layout);
+            table = context.openTable(role, shape.createLayout(keyColumns, 1).withVersioning(true));
         } else {
-            keyColumns = Stream.concat(uniqueKey.stream(), shape.distribution().columns().stream())
-                    .distinct()
-                    .mapToInt(Integer::intValue)
-                    .toArray();
-            uniqueRows = new UniqueTable(context, role, shape, keyColumns, true);
+            keyColumns = shape.extendToUniqueKey(new int[0]);
+            uniqueRows = new UniqueTable(context, role, shape, keyColumns, layout -> layout.withVersioning(true));
             table = uniqueRows.getTable();
         }
     }
@@ -78,10 +70,10 @@ final class ViewRows {
     }
 
     private Batch toViewRows(Batch stored) {
-        long[][] columns = new long[viewTypes.size()][];
-        Arrays.setAll(
-                columns, column -> stored.getColumn(uniqueRows == null ? column : uniqueRows.getTableColumn(column)));
+        if (uniqueRows != null) {
+            return Batches.projectColumns(stored, Arrays.copyOf(uniqueRows.listTableColumns(), viewTypes.size()));
+        }
         return new Batch(
-                columns, uniqueRows == null ? stored.getColumn(width) : stored.getWeights(), stored.getRowCount());
+                Arrays.copyOf(stored.getColumns(), viewTypes.size()), stored.getColumn(width), stored.getRowCount());
     }
 }

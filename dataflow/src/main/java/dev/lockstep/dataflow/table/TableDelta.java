@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -43,6 +44,16 @@ public final class TableDelta {
             }
         }
         return hasInsertOrDelete;
+    }
+
+    /** Returns whether the chunk's updates, if any, change no columns but these. */
+    public boolean updatesOnly(int[] columns) {
+        for (int column = 0; column < changedColumns.length; column++) {
+            if (changedColumns[column] && !Ints.contains(columns, column)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the position at which {@link BaseTable#scanRange} finds, or would have found, a row of this chunk. */
