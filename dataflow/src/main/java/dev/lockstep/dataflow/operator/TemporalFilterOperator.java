@@ -5,6 +5,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.plan.physical.Operator;
@@ -18,9 +19,14 @@ import java.util.List;
  * The rows for which a comparison of now() with a bound holds. A row's result changes at one timestamp, its crossing.
  * dOut = the rows of dIn that qualify now, plus or minus the stored rows whose crossing is reached. Only rows with a
  * future crossing are stored, grouped by it; a sorted set of the crossings is rebuilt from them after a restore.
+ *
+ * <p>Rows that may be on any shard and cross soon, as in a sliding window over events, wait in a {@link CrossingLog},
+ * which is far smaller and faster. The others are indexed one by one, so that their updates do not pile up.
  */
 public final class TemporalFilterOperator extends StreamOperator {
     private static final long MICROS_PER_MILLI = 1000;
+
+    private static final long MAX_LOG_WAIT_MILLIS = 3_600_000;
 
     private final ColumnEvaluator bound;
     private final Operator.Comparison comparison;
@@ -29,6 +35,9 @@ public final class TemporalFilterOperator extends StreamOperator {
     /** The input's columns followed by the crossing. */
     private final Arrangement pendingRows;
 
+    private final CrossingLog log;
+    private final long logWaitMillis;
+    private final Batch crossedRows;
     private final LongSortedSet crossings = new LongAVLTreeSet();
 
     public TemporalFilterOperator(OperatorContext context, Operator.TemporalFilter filter) {
@@ -40,9 +49,13 @@ public final class TemporalFilterOperator extends StreamOperator {
         StreamShape shape =
                 context.getInputShape(0).withValueCount(valueCount + 1).withoutUniqueKey();
         pendingRows = new Arrangement(context, "pending", shape, new int[] {valueCount}, false);
-        RowTable table = pendingRows.getTable();
-        for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {
-            crossings.add(table.get(row, 0));
+        log = new CrossingLog(context);
+        logWaitMillis = context.getInput(0).distribution().hashed() ? 0 : MAX_LOG_WAIT_MILLIS;
+        crossedRows = new Batch(valueCount);
+        for (RowTable table : List.of(pendingRows.getTable(), log.getTable())) {
+            for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {
+                crossings.add(table.get(row, 0));
+            }
         }
     }
 
@@ -51,59 +64,90 @@ public final class TemporalFilterOperator extends StreamOperator {
         long[] bounds = bound.evaluate(rows)[0];
         long[] rowCrossings = scratch.allocateColumn();
         int[] qualifying = scratch.allocateIndexes();
-        int[] pending = scratch.allocateIndexes();
         int qualifyingCount = 0;
-        int pendingCount = 0;
+        long timestamp = getTimestamp();
         for (int row = 0; row < rows.getRowCount(); row++) {
+            rowCrossings[row] = Words.isInline(bounds[row]) ? getCrossing(bounds[row]) : timestamp;
             if (Words.isError(bounds[row])) {
                 context.addError(bounds[row], rows.getWeight(row));
-            } else if (bounds[row] != Words.NULL) {
-                rowCrossings[row] = getCrossing(bounds[row]);
-                boolean isPending = rowCrossings[row] > getTimestamp();
-                if (isPending) {
-                    pending[pendingCount++] = row;
-                }
-                if (isPending == holdsBeforeCrossing) {
-                    qualifying[qualifyingCount++] = row;
-                }
+            } else if (bounds[row] != Words.NULL && (rowCrossings[row] > timestamp) == holdsBeforeCrossing) {
+                qualifying[qualifyingCount++] = row;
             }
         }
-        long[][] columns = Arrays.copyOf(rows.getColumns(), valueCount + 1);
-        columns[valueCount] = rowCrossings;
-        storeRows(scratch.selectRows(new Batch(columns, rows.getWeights(), rows.getRowCount()), pending, pendingCount));
+        storePendingRows(rows, rowCrossings);
         emit(scratch.selectRows(rows, qualifying, qualifyingCount));
     }
 
     @Override
     protected void flush() {
-        if (crossings.isEmpty() || crossings.firstLong() > getTimestamp()) {
-            return;
-        }
-        RowTable table = pendingRows.getTable();
-        Batch output = scratch.allocateBatch(valueCount);
-        long[] words = new long[valueCount + 1];
+        log.storeStep();
         while (!crossings.isEmpty() && crossings.firstLong() <= getTimestamp()) {
             long crossing = crossings.firstLong();
             crossings.remove(crossing);
-            for (int row = table.findGroup(new long[] {crossing}); row != RowTable.ABSENT; ) {
-                int nextRow = table.getNextInGroup(row);
-                long weight = pendingRows.getWeight(row);
-                emitRow(output, pendingRows.readValues(row, words), holdsBeforeCrossing ? -weight : weight);
-                table.remove(row);
-                row = nextRow;
+            while (log.takeRows(crossing, crossedRows) || takeIndexedRows(crossing)) {
+                if (crossedRows.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
+                    emitCrossedRows();
+                }
             }
         }
-        emit(output);
+        emitCrossedRows();
     }
 
-    private void storeRows(Batch rows) {
-        pendingRows.addRows(rows);
-        long[] rowCrossings = rows.getColumn(valueCount);
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            if (row == 0 || rowCrossings[row] != rowCrossings[row - 1]) {
-                crossings.add(rowCrossings[row]);
+    private void storePendingRows(Batch rows, long[] rowCrossings) {
+        int[] indexed = scratch.allocateIndexes();
+        int indexedCount = 0;
+        for (int from = 0, to = 0; from < rows.getRowCount(); from = to) {
+            long crossing = rowCrossings[from];
+            while (to < rows.getRowCount() && rowCrossings[to] == crossing) {
+                to++;
+            }
+            if (crossing <= getTimestamp()) {
+                continue;
+            }
+            crossings.add(crossing);
+            if (crossing <= getTimestamp() + logWaitMillis) {
+                log.addRows(crossing, rows, from, to - from);
+            } else {
+                for (int row = from; row < to; row++) {
+                    indexed[indexedCount++] = row;
+                }
             }
         }
+        if (indexedCount > 0) {
+            long[][] columns = Arrays.copyOf(rows.getColumns(), valueCount + 1);
+            columns[valueCount] = rowCrossings;
+            pendingRows.addRows(scratch.selectRows(
+                    new Batch(columns, rows.getWeights(), rows.getRowCount()), indexed, indexedCount));
+        }
+    }
+
+    /** Moves up to a chunk of the indexed rows with this crossing to the crossed rows; false if there were none. */
+    private boolean takeIndexedRows(long crossing) {
+        RowTable table = pendingRows.getTable();
+        long mark = scratch.getMark();
+        int[] rows = scratch.allocateIndexes();
+        long[] words = new long[valueCount + 1];
+        int count = 0;
+        for (int row = table.findGroup(new long[] {crossing});
+                row != RowTable.ABSENT && count < rows.length;
+                row = table.getNextInGroup(row)) {
+            crossedRows.appendRow(pendingRows.readValues(row, words), pendingRows.getWeight(row));
+            rows[count++] = row;
+        }
+        table.removeAll(rows, count);
+        scratch.release(mark);
+        return count > 0;
+    }
+
+    private void emitCrossedRows() {
+        if (holdsBeforeCrossing) {
+            long[] weights = crossedRows.getWeights();
+            for (int row = 0; row < crossedRows.getRowCount(); row++) {
+                weights[row] = -weights[row];
+            }
+        }
+        scratch.forEachChunk(crossedRows, this::emit);
+        crossedRows.clear();
     }
 
     /** Returns the first timestamp at which the comparison's result differs from its result in the distant past. */

@@ -115,46 +115,53 @@ public final class Arrangement {
         long mark = scratch.getMark();
         int count = delta.getRowCount();
         int[] rows = scratch.allocateIndexes();
-        int[] emptyRows = scratch.allocateIndexes();
-        int emptyCount = 0;
+        long[] addresses = scratch.allocateColumn();
         table.findOrInsertAll(Batches.projectColumns(delta, storedColumns).getColumns(), count, rows);
         for (int index = 0; index < count; index++) {
-            emptyRows[emptyCount] = rows[index];
-            emptyCount += addRow(delta, index, rows[index]) == 0 ? 1 : 0;
-            if (counters != null) {
-                setCounter(rows[index], counters[index]);
-            }
+            addresses[index] = table.beginUpdate(rows[index]) + (long) Long.BYTES * storedColumns.length;
         }
-        removeEmptyRows(emptyRows, emptyCount);
+        for (int measure = 0; measure < measureCount; measure++) {
+            addMeasures(addresses, count, 1 + measure, delta.getColumn(valueCount + measure));
+        }
+        for (int index = 0; counters != null && index < count; index++) {
+            setCounter(rows[index], counters[index]);
+        }
+        long[] weights = delta.getWeights();
+        int emptyCount = 0;
+        for (int index = 0; index < count; index++) {
+            long weight = Math.addExact(Memory.getLong(addresses[index]), weights[index]);
+            Memory.putLong(addresses[index], weight);
+            rows[emptyCount] = rows[index];
+            emptyCount += weight == 0 ? 1 : 0;
+        }
+        removeEmptyRows(rows, emptyCount);
         scratch.release(mark);
     }
 
-    /** Returns the row's new weight. */
-    private long addRow(Batch delta, int index, int row) {
-        long address = table.beginUpdate(row) + (long) Long.BYTES * storedColumns.length;
-        long weight = Math.addExact(Memory.getLong(address), delta.getWeight(index));
-        Memory.putLong(address, weight);
-        for (int measure = 0; measure < measureCount; measure++) {
-            long oldSum = Memory.getWord(address, 1 + measure);
-            long newSum = Measures.add(oldSum, delta.getWord(valueCount + measure, index), pool);
+    private void addMeasures(long[] addresses, int count, int offset, long[] measures) {
+        for (int index = 0; index < count; index++) {
+            long oldSum = Memory.getWord(addresses[index], offset);
+            long newSum = Measures.add(oldSum, measures[index], pool);
             if (!Words.isInline(Math.min(oldSum, newSum))) {
                 pool.retain(newSum);
                 pool.release(oldSum);
             }
-            Memory.putWord(address, 1 + measure, newSum);
+            Memory.putWord(addresses[index], offset, newSum);
         }
-        return weight;
     }
 
     /** A chunk may repeat a row, so a candidate may be listed twice or may no longer be empty. */
     private void removeEmptyRows(int[] candidates, int count) {
         Arrays.sort(candidates, 0, count);
-        for (int index = 0; index < count; index++) {
+        int emptyCount = 0;
+        for (int index = 0, previous = RowTable.ABSENT; index < count; index++) {
             int row = candidates[index];
-            if ((index == 0 || row != candidates[index - 1]) && isEmpty(row)) {
-                table.remove(row);
+            if (row != previous && isEmpty(row)) {
+                candidates[emptyCount++] = row;
             }
+            previous = row;
         }
+        table.removeAll(candidates, emptyCount);
     }
 
     private boolean isEmpty(int row) {

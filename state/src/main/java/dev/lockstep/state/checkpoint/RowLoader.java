@@ -9,6 +9,7 @@ import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -62,7 +63,10 @@ final class RowLoader {
         int[] rows = new int[batch.getRowCount()];
         if (isRemoval) {
             table.findAll(batch.getColumns(), rows.length, rows);
-            table.removeAll(rows, rows.length);
+            // Replicas may differ in rows that stand for nothing, so the other's checkpoint may lack a removed key.
+            int[] presentRows =
+                    Arrays.stream(rows).filter(row -> row != RowTable.ABSENT).toArray();
+            table.removeAll(presentRows, presentRows.length);
         } else {
             table.findOrInsertAll(batch.getColumns(), rows.length, rows);
             setValues(table, rows, batch);

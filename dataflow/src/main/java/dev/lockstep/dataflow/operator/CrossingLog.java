@@ -1,0 +1,91 @@
+package dev.lockstep.dataflow.operator;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.state.Partitioning;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.TableLayout;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.stream.LongStream;
+
+/**
+ * Rows that wait for a timestamp, their crossing, stored without an index entry of their own. One step's rows with one
+ * crossing are a single encoded value. Nothing is consolidated: a row and its retraction both wait, and cancel when they
+ * are taken. A restore into another shard count moves the rows to any shard.
+ */
+final class CrossingLog {
+    /** The key is the crossing, the step's timestamp and the origin. */
+    private static final int ORIGIN_COLUMN = 2;
+
+    private static final int ROWS_COLUMN = 3;
+
+    private final ShardContext shard;
+    private final ValuePool pool;
+    private final RowTable table;
+    private final ColumnCodec codec = new ColumnCodec();
+    private final ByteWriter writer = new ByteWriter();
+    private Long2ObjectMap<Batch> stepRowsByCrossing = new Long2ObjectOpenHashMap<>();
+
+    /** A number that hashes to this shard, which is where a partitioned table's rows must be. */
+    private final long origin;
+
+    CrossingLog(OperatorContext context) {
+        shard = context.getShard();
+        pool = shard.getPool();
+        table = context.openTable(
+                "log",
+                TableLayout.of(ROWS_COLUMN, 1)
+                        .withGroupWidth(1)
+                        .withPartitioning(Partitioning.byColumns(ORIGIN_COLUMN)));
+        origin = LongStream.iterate(0, number -> number + 1)
+                .filter(number -> Hashing.getRangeIndex(Hashing.combine(Hashing.SEED, number), shard.shardCount())
+                        == shard.shardIndex())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the table, whose first column is the crossing. */
+    RowTable getTable() {
+        return table;
+    }
+
+    /** Adds {@code count} rows that have one crossing, starting at {@code from}. */
+    void addRows(long crossing, Batch rows, int from, int count) {
+        Batch stepRows = stepRowsByCrossing.computeIfAbsent(crossing, _ -> new Batch(rows.getColumnCount()));
+        Batches.appendRange(rows, from, count, stepRows);
+    }
+
+    /** Stores the rows that were added; it is called once per step. */
+    void storeStep() {
+        if (stepRowsByCrossing.isEmpty()) {
+            return;
+        }
+        for (Long2ObjectMap.Entry<Batch> entry : stepRowsByCrossing.long2ObjectEntrySet()) {
+            writer.clear();
+            codec.encodeBatch(entry.getValue(), pool, writer);
+            int row = table.findOrInsert(
+                    new long[] {entry.getLongKey(), shard.store().getTimestamp(), origin});
+            table.set(row, ROWS_COLUMN, pool.intern(writer.getArray(), 0, writer.getSize()));
+        }
+        stepRowsByCrossing = new Long2ObjectOpenHashMap<>();
+    }
+
+    /** Moves one step's rows with this crossing to {@code rows}, and returns false if there were none left. */
+    boolean takeRows(long crossing, Batch rows) {
+        int row = table.findGroup(new long[] {crossing});
+        if (row == RowTable.ABSENT) {
+            return false;
+        }
+        codec.decodeBatch(new ByteReader(pool.getBytes(table.get(row, ROWS_COLUMN))), rows, pool);
+        table.remove(row);
+        return true;
+    }
+}
