@@ -142,20 +142,25 @@ public sealed interface Expression {
         }
     }
 
-    /** False if any operand is false, else the first error, else NULL if any operand is NULL, else true. */
-    record And(List<Expression> operands) implements Expression {
-        public And {
-            operands = List.copyOf(operands);
-        }
+    /** AND or OR of boolean operands. */
+    sealed interface Connective extends Expression {
+        List<Expression> operands();
 
         @Override
-        public DataType type() {
+        default DataType type() {
             return DataType.BOOLEAN;
         }
 
         @Override
-        public List<Expression> children() {
-            return operands;
+        default List<Expression> children() {
+            return operands();
+        }
+    }
+
+    /** False if any operand is false, else the first error, else NULL if any operand is NULL, else true. */
+    record And(List<Expression> operands) implements Connective {
+        public And {
+            operands = List.copyOf(operands);
         }
 
         @Override
@@ -165,19 +170,9 @@ public sealed interface Expression {
     }
 
     /** True if any operand is true, else the first error, else NULL if any operand is NULL, else false. */
-    record Or(List<Expression> operands) implements Expression {
+    record Or(List<Expression> operands) implements Connective {
         public Or {
             operands = List.copyOf(operands);
-        }
-
-        @Override
-        public DataType type() {
-            return DataType.BOOLEAN;
-        }
-
-        @Override
-        public List<Expression> children() {
-            return operands;
         }
 
         @Override

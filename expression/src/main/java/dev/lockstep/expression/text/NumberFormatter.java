@@ -9,6 +9,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 
 /** Prints integers, numerics and doubles. */
@@ -65,17 +66,35 @@ final class NumberFormatter {
         if (!Double.isFinite(value) || value == 0) {
             return Double.toString(value).replace(".0", "");
         }
-        return formatDigits(BigDecimal.valueOf(value), MAX_PLAIN_EXPONENT);
+        BigDecimal digits = BigDecimal.valueOf(value);
+        if (Math.abs(value) >= 0x1p53 || Math.abs(value) < Double.MIN_NORMAL) {
+            digits = findShortestDigits(value, value - Math.nextDown(value), Math.nextUp(value) - value);
+        }
+        return formatDigits(digits, MAX_PLAIN_EXPONENT);
     }
 
-    /** Java prints at least two digits, even for a subnormal value that one digit identifies. */
     static String formatReal(float value) {
         if (!Float.isFinite(value) || value == 0) {
             return formatDouble(value);
         }
-        BigDecimal digits = new BigDecimal(Float.toString(value));
-        BigDecimal leadingDigit = digits.round(new MathContext(1));
-        return formatDigits(leadingDigit.floatValue() == value ? leadingDigit : digits, MAX_PLAIN_REAL_EXPONENT);
+        BigDecimal digits = findShortestDigits(value, value - Math.nextDown(value), Math.nextUp(value) - value);
+        return formatDigits(digits, MAX_PLAIN_REAL_EXPONENT);
+    }
+
+    /**
+     * Returns the fewest digits that are strictly nearer to {@code value} than to its neighbors. Java's own digits differ
+     * for large values, where it accepts a tie, and for subnormal ones, where it prints at least two.
+     */
+    private static BigDecimal findShortestDigits(double value, double gapBelow, double gapAbove) {
+        BigDecimal exact = new BigDecimal(value);
+        for (int precision = 1; ; precision++) {
+            BigDecimal digits = exact.round(new MathContext(precision, RoundingMode.HALF_EVEN));
+            double gap = digits.compareTo(exact) < 0 ? gapBelow : gapAbove;
+            BigDecimal limit = new BigDecimal(Double.isFinite(gap) ? gap : Math.min(gapBelow, gapAbove));
+            if (digits.subtract(exact).abs().multiply(BigDecimal.TWO).compareTo(limit) < 0) {
+                return digits;
+            }
+        }
     }
 
     private static String formatDigits(BigDecimal digits, int maxPlainExponent) {
