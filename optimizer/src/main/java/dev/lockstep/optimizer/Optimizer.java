@@ -49,7 +49,7 @@ public final class Optimizer {
         List<ViewFamily> families = rules.contains(Rule.MERGE_FAMILIES)
                 ? ViewFamily.group(definitions, relations)
                 : Scalars.mapAll(definitions.entrySet(), view -> ViewFamily.of(view.getKey(), view.getValue()));
-        return PlanLowering.lower(families, rules);
+        return PlanLowering.lower(families, relations, rules);
     }
 
     /** Plans an ad hoc query in which {@code now()} is {@code timestamp}, in milliseconds since the epoch. */
@@ -65,7 +65,7 @@ public final class Optimizer {
         QueryScans scans = new QueryScans(catalog, relations);
         Relation result = Normalizer.normalize(bound, relations, scans, QUERY_RULES);
         return new QueryPlan(
-                PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), QUERY_RULES),
+                PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), relations, QUERY_RULES),
                 scans.getScans());
     }
 }

@@ -18,7 +18,8 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
      * error; otherwise a prefilter drops the rows that no request needs, and the predicate stays open.
      */
     Branch applyPredicates() {
-        List<Expression> enforced = findEnforceablePredicates();
+        List<Expression> matchTests = findCommonPredicates().stream().filter(requests.getFirst().getChain().matchTests()::contains).filter(stream::canBind).toList();
+        List<Expression> enforced = Scalars.concatenate(matchTests, findEnforceablePredicates());
         List<ChainRequest> remaining = Scalars.mapAll(requests, request -> request.markFiltered(enforced, List.of()));
         RowStream filtered = stream.filter(enforced).dropMeasureConditions(enforced);
         List<List<Expression>> alternatives = remaining.stream()
@@ -33,6 +34,12 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
                 filtered.prefilter(List.of(Expressions.or(Scalars.mapAll(alternatives, Expressions::and)))),
                 level,
                 Scalars.mapAll(remaining, request -> request.markFiltered(List.of(), common)));
+    }
+
+    /** Returns the open predicates that all requests have. */
+    List<Expression> findCommonPredicates() {
+        return requests.getFirst().openPredicates().stream()
+                .filter(predicate -> requests.stream().allMatch(request -> request.openPredicates().contains(predicate))).toList();
     }
 
     private List<Expression> findEnforceablePredicates() {

@@ -74,11 +74,8 @@ record ChainRequest(
 
     /** Returns every expression over the chain's columns. */
     List<Expression> listExpressions() {
-        List<Expression> expressions =
-                new ArrayList<>(Scalars.concatenate(outputs, getChain().predicates()));
+        List<Expression> expressions = new ArrayList<>(Scalars.concatenate(target.listOutputExpressions(), getChain().listFilterExpressions()));
         getChain().steps().forEach(step -> expressions.addAll(step.getChainExpressions()));
-        getChain().temporalFilters().forEach(filter -> expressions.add(filter.bound()));
-        getCalls().forEach(call -> expressions.addAll(call.arguments()));
         return expressions;
     }
 

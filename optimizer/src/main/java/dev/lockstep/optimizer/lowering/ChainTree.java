@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.lowering;
 
+import dev.lockstep.optimizer.relation.JoinStep;
+
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
@@ -35,12 +37,9 @@ final class ChainTree {
         this.sumsEarly = rules.contains(Rule.AGGREGATE_EAGERLY);
     }
 
-    /** Returns whether a chain can be lowered with others. Joining only tables rules out cycles between trees. */
+    /** Returns whether a chain can be lowered with others. */
     static boolean isShareable(JoinChain chain) {
-        return chain.temporalFilters().isEmpty()
-                && chain.steps().stream()
-                        .allMatch(step ->
-                                step.isPlainEquijoin() && step.relation().getNode() instanceof RelationNode.Table);
+        return chain.temporalFilters().isEmpty() && chain.steps().stream().allMatch(JoinStep::isPlainEquijoin);
     }
 
     /** Returns the stream of each target. The targets have the same root, and are shareable if there are several. */

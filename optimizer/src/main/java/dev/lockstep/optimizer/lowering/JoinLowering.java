@@ -36,7 +36,7 @@ final class JoinLowering {
                 .distinct()
                 .toList();
         RowStream left = dropNullKeys(branch, step);
-        RowStream right = openRight(step, rightValues);
+        RowStream right = openRight(branch, step, rightValues);
         if (step.access() == Operator.RightAccess.TABLE || !isCopartitioned(left, right, step)) {
             left = left.exchange(step.getLeftKeys());
             right = right.exchange(step.getRightKeys());
@@ -62,10 +62,15 @@ final class JoinLowering {
                         .toList());
     }
 
-    private RowStream openRight(JoinStep step, List<Expression> values) {
+    /** A right side that the join stores holds only the rows that can match and that some request needs. */
+    private RowStream openRight(Branch branch, JoinStep step, List<Expression> values) {
         RowStream right = opener.open(step.relation(), Scalars.getColumns(values, 0));
         if (step.access() == Operator.RightAccess.TABLE) {
             return right;
+        }
+        if (step.kind() == JoinKind.INNER) {
+            right = right.prefilter(branch.findCommonPredicates().stream()
+                    .filter(predicate -> Scalars.refersOnlyTo(predicate, branch.level() + 1)).map(Scalars::localize).toList());
         }
         JoinChain chain = JoinChain.of(step.relation());
         return right.filter(step.keys().stream()

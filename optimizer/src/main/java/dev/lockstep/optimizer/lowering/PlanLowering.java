@@ -1,5 +1,8 @@
 package dev.lockstep.optimizer.lowering;
 
+import dev.lockstep.optimizer.prejoin.DimensionPrejoin;
+import dev.lockstep.optimizer.relation.Relations;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.expression.Expression;
@@ -26,32 +29,39 @@ public final class PlanLowering {
     private final PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
     private final Set<Rule> rules;
     private final Map<Integer, ViewFamily> familiesByViewId = new HashMap<>();
+    
+    /** The chains that are not lowered yet and that share a tree with the others of their root. */
     private final Map<Relation, Set<RelationNode.Chained>> sharedChainsByRoot = new HashMap<>();
+
+    private final Map<RelationNode.Chained, RelationNode.Chained> replacements = new HashMap<>();
     private final Map<RelationNode, RowStream> streams = new HashMap<>();
 
     private PlanLowering(Set<Rule> rules) {
         this.rules = rules;
     }
 
-    public static PhysicalPlan lower(List<ViewFamily> families, Set<Rule> rules) {
+    public static PhysicalPlan lower(List<ViewFamily> families, Relations relations, Set<Rule> rules) {
         PlanLowering lowering = new PlanLowering(rules);
-        Set<Relation> visited = new HashSet<>();
-        for (ViewFamily family : families) {
-            family.members().forEach(member -> lowering.familiesByViewId.put(member.viewId(), family));
-            lowering.collectSharedChains(family.relation(), visited);
+        families.forEach(family -> family.members().forEach(member -> lowering.familiesByViewId.put(member.viewId(), family)));
+        if (rules.contains(Rule.PREJOIN_DIMENSIONS)) {
+            lowering.replacements.putAll(DimensionPrejoin.rewrite(lowering.listChains(families), relations));
         }
+        lowering.listChains(families).stream().filter(lowering::isShared).forEach(target ->
+                lowering.sharedChainsByRoot.computeIfAbsent(target.chain().root(), _ -> new LinkedHashSet<>()).add(target));
         families.forEach(family -> SinkLowering.addSink(family, lowering.openAllColumns(family.relation())));
         return lowering.builder.build();
     }
 
-    private void collectSharedChains(Relation relation, Set<Relation> visited) {
-        if (visited.add(relation)) {
-            if (relation.getNode() instanceof RelationNode.Chained chained && isShared(chained)) {
-                sharedChainsByRoot
-                        .computeIfAbsent(chained.chain().root(), _ -> new LinkedHashSet<>())
-                        .add(chained);
-            }
-            relation.getNode().getInputs().forEach(input -> collectSharedChains(input, visited));
+    private List<RelationNode.Chained> listChains(List<ViewFamily> families) {
+        Set<RelationNode> nodes = new LinkedHashSet<>();
+        families.forEach(family -> collectNodes(family.relation(), nodes));
+        return nodes.stream().filter(RelationNode.Chained.class::isInstance).map(RelationNode.Chained.class::cast).toList();
+    }
+
+    private void collectNodes(Relation relation, Set<RelationNode> nodes) {
+        RelationNode node = relation.getNode() instanceof RelationNode.Chained chained ? replacements.getOrDefault(chained, chained) : relation.getNode();
+        if (nodes.add(node)) {
+            node.getInputs().forEach(input -> collectNodes(input, nodes));
         }
     }
 
@@ -105,7 +115,7 @@ public final class PlanLowering {
                 RowStream.of(builder, builder.addSource(new Operator.Input(input.index()), relation.getTypes()));
             case RelationNode.Constant constant ->
                 RowStream.of(builder, builder.addSource(new Operator.Constant(constant.rows()), constant.types()));
-            case RelationNode.Chained chained -> lowerChain(chained);
+            case RelationNode.Chained chained -> lowerChain(replacements.getOrDefault(chained, chained));
             case RelationNode.Union union ->
                 RowStream.of(
                         builder, builder.add(new Operator.Union(), Scalars.mapAll(union.inputs(), this::materialize)));
@@ -117,12 +127,11 @@ public final class PlanLowering {
         return openAllColumns(relation).project(relation.getColumns());
     }
 
+    /** A tree may join a relation that is one of its own targets; that target is then lowered alone. */
     private RowStream lowerChain(RelationNode.Chained target) {
         if (!streams.containsKey(target)) {
-            Set<RelationNode.Chained> targets = isShared(target)
-                    ? requireNonNull(sharedChainsByRoot.get(target.chain().root()))
-                    : Set.of(target);
-            streams.putAll(ChainTree.lower(targets, this::open, rules));
+            Set<RelationNode.Chained> shared = isShared(target) ? sharedChainsByRoot.remove(target.chain().root()) : null;
+            ChainTree.lower(shared != null ? shared : Set.of(target), this::open, rules).forEach(streams::putIfAbsent);
         }
         return requireNonNull(streams.get(target));
     }

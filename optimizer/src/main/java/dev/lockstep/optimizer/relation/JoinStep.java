@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.relation;
 
+import java.util.function.UnaryOperator;
+
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.plan.logical.JoinKind;
@@ -43,5 +45,10 @@ public record JoinStep(
         return residual.isEmpty()
                 && !keys.isEmpty()
                 && keys.stream().allMatch(key -> key.left() instanceof ColumnReference);
+    }
+
+    /** Replaces each expression over the chain's columns. */
+    public JoinStep mapExpressions(UnaryOperator<Expression> mapper) {
+        return new JoinStep(relation, kind, Scalars.mapAll(keys, key -> new Key(mapper.apply(key.left()), key.right(), key.nullsMatch())), Scalars.mapAll(residual, mapper), access);
     }
 }

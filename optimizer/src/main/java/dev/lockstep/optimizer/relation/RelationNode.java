@@ -1,5 +1,8 @@
 package dev.lockstep.optimizer.relation;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
@@ -33,17 +36,42 @@ public sealed interface RelationNode {
     /** A relation that is computed from the rows of a chain. */
     sealed interface Chained extends RelationNode {
         JoinChain chain();
+
+        /** Returns the node's own expressions over the chain's columns. */
+        List<Expression> listOutputExpressions();
+
+        /** Returns this node over {@code otherChain}, to whose columns {@code mapper} translates expressions. */
+        Chained rebuild(JoinChain otherChain, UnaryOperator<Expression> mapper);
     }
 
     /** One row per row of the chain. */
-    record Selection(JoinChain chain, List<Expression> outputs) implements Chained {}
+    record Selection(JoinChain chain, List<Expression> outputs) implements Chained {
+        @Override
+        public List<Expression> listOutputExpressions() {
+            return outputs;
+        }
+
+        @Override
+        public Selection rebuild(JoinChain otherChain, UnaryOperator<Expression> mapper) {
+            return new Selection(otherChain, Scalars.mapAll(outputs, mapper));
+        }
+    }
 
     /**
      * COUNT and SUM by {@code keys} and {@code routeKeys}. The columns are the keys, the calls, the route keys and, if the
      * chain defers errors, a check column that is true or the error of a predicate.
      */
-    record Aggregation(JoinChain chain, List<Expression> keys, List<AggregateCall> calls, List<Expression> routeKeys)
-            implements Chained {}
+    record Aggregation(JoinChain chain, List<Expression> keys, List<AggregateCall> calls, List<Expression> routeKeys) implements Chained {
+        @Override
+        public List<Expression> listOutputExpressions() {
+            return Stream.concat(Stream.of(keys, routeKeys), calls.stream().map(AggregateCall::arguments)).flatMap(List::stream).toList();
+        }
+
+        @Override
+        public Aggregation rebuild(JoinChain otherChain, UnaryOperator<Expression> mapper) {
+            return new Aggregation(otherChain, Scalars.mapAll(keys, mapper), Scalars.mapAll(calls, call -> call.mapExpressions(mapper)), Scalars.mapAll(routeKeys, mapper));
+        }
+    }
 
     /**
      * An {@link Operator.OrderedAggregate}, {@link Operator.TopK} or {@link Operator.Window}, each of which needs the rows

@@ -13,6 +13,8 @@ public enum Rule {
     AGGREGATE_EAGERLY,
     /** A sum of products with a dimension's column is grouped before the join with that dimension. */
     FACTOR_PRODUCTS,
+    /** Under aggregates, a table is joined with its large dimensions before the facts are joined with it. */
+    PREJOIN_DIMENSIONS,
     /** A coarse aggregate reads the partial sums of a finer one. */
     ROLL_UP,
     /** A join on a table's primary key probes the table instead of a copy. */

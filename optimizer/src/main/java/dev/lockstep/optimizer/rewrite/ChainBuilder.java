@@ -54,7 +54,7 @@ final class ChainBuilder {
         List<Operator.TemporalFilter> temporalFilters = requireNonNull(byClockUse.get(true)).stream()
                 .flatMap(conjunct -> TemporalPredicates.solve(conjunct).stream())
                 .toList();
-        return new JoinChain(root, steps, requireNonNull(byClockUse.get(false)), temporalFilters, false);
+        return new JoinChain(root, steps, requireNonNull(byClockUse.get(false)), temporalFilters);
     }
 
     JoinChain getChain() {

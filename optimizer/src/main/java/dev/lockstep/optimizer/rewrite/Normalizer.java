@@ -205,11 +205,7 @@ public final class Normalizer {
         List<Expression> summands =
                 calls.stream().flatMap(call -> call.arguments().stream()).toList();
         ChainedPlan chained = buildChain(input, predicates, keys, summands, LogicalPlan.TopK.UNLIMITED);
-        RelationNode.Aggregation aggregation = new RelationNode.Aggregation(
-                chained.chain(),
-                Scalars.mapAll(keys, chained.translator()),
-                Scalars.mapAll(calls, call -> call.mapExpressions(chained.translator())),
-                List.of());
+        RelationNode.Aggregation aggregation = new RelationNode.Aggregation(chained.chain(), keys, calls, List.of()).rebuild(chained.chain(), chained.translator());
         return relations.intern(
                 rules.contains(Rule.FACTOR_PRODUCTS) ? ProductFactoring.apply(relations, aggregation) : aggregation);
     }

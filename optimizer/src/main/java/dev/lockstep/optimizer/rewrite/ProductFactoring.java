@@ -104,22 +104,14 @@ final class ProductFactoring {
                 chain.root(),
                 chain.steps().subList(0, dimension - 1),
                 chain.predicates().stream().filter(this::isFactExpression).toList(),
-                chain.temporalFilters(),
-                false);
+                chain.temporalFilters());
         if (innerKeys.isEmpty() || !facts.findUniqueKeys(innerKeys).isEmpty()) {
             return aggregation;
         }
         Relation inner = relations.intern(new RelationNode.Aggregation(
                 facts, innerKeys, Scalars.mapAll(aggregation.calls(), this::createInnerCall), List.of()));
         UnaryOperator<Expression> translate = expression -> translate(expression, innerKeys);
-        List<JoinStep.Key> keys = Scalars.mapAll(
-                step.keys(), key -> new JoinStep.Key(translate.apply(key.left()), key.right(), key.nullsMatch()));
-        JoinChain outer = new JoinChain(
-                inner,
-                List.of(new JoinStep(step.relation(), JoinKind.INNER, keys, List.of(), step.access())),
-                Scalars.mapAll(outerPredicates, translate),
-                List.of(),
-                false);
+        JoinChain outer = new JoinChain(inner, List.of(step), outerPredicates, List.of()).mapExpressions(translate);
         List<AggregateCall> calls = Scalars.mapAll(
                 Scalars.listIndexes(aggregation.calls().size()),
                 index -> createOuterCall(
