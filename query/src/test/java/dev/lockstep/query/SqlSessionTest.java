@@ -3,15 +3,10 @@ package dev.lockstep.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.Values;
-import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.sql.parser.SqlParser;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,15 +33,15 @@ final class SqlSessionTest {
     @Test
     void hidesABlockUntilItCommits() {
         run("BEGIN; UPDATE accounts SET balance = balance + 5.5 WHERE id = 1");
-        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("60.00");
+        assertThat(Scripts.runScript(otherSession, "SELECT * FROM total")).containsExactly("60.00");
         run("UPDATE accounts SET balance = balance * 2 WHERE id = 2; DELETE FROM accounts WHERE balance = 30; COMMIT");
-        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("55.50");
+        assertThat(Scripts.runScript(otherSession, "SELECT * FROM total")).containsExactly("55.50");
     }
 
     @Test
     void readsOneTimestampInABlock() {
         run("BEGIN; SELECT * FROM total");
-        run(otherSession, "DELETE FROM accounts WHERE id = 1");
+        Scripts.runScript(otherSession, "DELETE FROM accounts WHERE id = 1");
         assertThat(run("SELECT count(*) FROM accounts")).containsExactly("3");
         run("COMMIT");
         assertThat(run("SELECT count(*) FROM accounts")).containsExactly("2");
@@ -81,7 +76,7 @@ final class SqlSessionTest {
     @Test
     void rebindsDdlAfterAConcurrentChange() {
         run("BEGIN; CREATE MATERIALIZED VIEW owners AS SELECT count(owner) FROM accounts");
-        run(otherSession, "CREATE TABLE notes (text text)");
+        Scripts.runScript(otherSession, "CREATE TABLE notes (text text)");
         run("COMMIT");
         assertThat(run("SELECT * FROM owners; SELECT count(*) FROM notes")).containsExactly("2", "0");
     }
@@ -125,17 +120,18 @@ final class SqlSessionTest {
         for (long id = 100; id < 20_100; id++) {
             copy.writer().appendRow(new long[] {id, 1});
         }
-        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("60.00");
+        assertThat(Scripts.runScript(otherSession, "SELECT * FROM total")).containsExactly("60.00");
         session.sync();
-        assertThat(run(otherSession, "SELECT * FROM total")).containsExactly("260.00");
+        assertThat(Scripts.runScript(otherSession, "SELECT * FROM total")).containsExactly("260.00");
     }
 
     @Test
     void enforcesGrants() {
         run("CREATE USER reader PASSWORD 'secret'; GRANT READ ON total TO reader");
         SqlSession reader = new SqlSession(backend, "reader");
-        assertThat(run(reader, "SELECT * FROM total")).containsExactly("60.00");
-        assertThatThrownBy(() -> run(reader, "DELETE FROM accounts")).hasMessageContaining("permission denied");
+        assertThat(Scripts.runScript(reader, "SELECT * FROM total")).containsExactly("60.00");
+        assertThatThrownBy(() -> Scripts.runScript(reader, "DELETE FROM accounts"))
+                .hasMessageContaining("permission denied");
     }
 
     @Test
@@ -162,27 +158,6 @@ final class SqlSessionTest {
     }
 
     private List<String> run(String script) {
-        return run(session, script);
-    }
-
-    private static List<String> run(SqlSession target, String script) {
-        List<String> lines = new ArrayList<>();
-        target.executeScript(script, rows -> formatRows(rows, lines));
-        return lines;
-    }
-
-    private static void formatRows(Rows rows, List<String> lines) {
-        for (Batch batch; (batch = rows.cursor().fetchBatch()) != null; ) {
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                StringJoiner line = new StringJoiner("|");
-                for (int column = 0; column < batch.getColumnCount(); column++) {
-                    line.add(String.valueOf(Values.toObject(
-                            batch.getWord(column, row),
-                            rows.columns().get(column).type(),
-                            rows.cursor().getPool())));
-                }
-                lines.add(line.toString());
-            }
-        }
+        return Scripts.runScript(session, script);
     }
 }

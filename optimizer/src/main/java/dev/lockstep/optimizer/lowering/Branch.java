@@ -18,7 +18,10 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
      * error; otherwise a prefilter drops the rows that no request needs, and the predicate stays open.
      */
     Branch applyPredicates() {
-        List<Expression> matchTests = findCommonPredicates().stream().filter(requests.getFirst().getChain().matchTests()::contains).filter(stream::canBind).toList();
+        List<Expression> matchTests = findCommonPredicates().stream()
+                .filter(requests.getFirst().getChain().matchTests()::contains)
+                .filter(stream::canBind)
+                .toList();
         List<Expression> enforced = Scalars.concatenate(matchTests, findEnforceablePredicates());
         List<ChainRequest> remaining = Scalars.mapAll(requests, request -> request.markFiltered(enforced, List.of()));
         RowStream filtered = stream.filter(enforced).dropMeasureConditions(enforced);
@@ -39,7 +42,9 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
     /** Returns the open predicates that all requests have. */
     List<Expression> findCommonPredicates() {
         return requests.getFirst().openPredicates().stream()
-                .filter(predicate -> requests.stream().allMatch(request -> request.openPredicates().contains(predicate))).toList();
+                .filter(predicate -> requests.stream()
+                        .allMatch(request -> request.openPredicates().contains(predicate)))
+                .toList();
     }
 
     private List<Expression> findEnforceablePredicates() {

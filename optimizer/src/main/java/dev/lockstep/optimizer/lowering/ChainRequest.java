@@ -74,7 +74,8 @@ record ChainRequest(
 
     /** Returns every expression over the chain's columns. */
     List<Expression> listExpressions() {
-        List<Expression> expressions = new ArrayList<>(Scalars.concatenate(target.listOutputExpressions(), getChain().listFilterExpressions()));
+        List<Expression> expressions = new ArrayList<>(
+                Scalars.concatenate(target.listOutputExpressions(), getChain().listFilterExpressions()));
         getChain().steps().forEach(step -> expressions.addAll(step.getChainExpressions()));
         return expressions;
     }

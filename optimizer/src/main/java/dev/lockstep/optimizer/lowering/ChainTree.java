@@ -1,10 +1,9 @@
 package dev.lockstep.optimizer.lowering;
 
-import dev.lockstep.optimizer.relation.JoinStep;
-
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.optimizer.relation.Scalars;

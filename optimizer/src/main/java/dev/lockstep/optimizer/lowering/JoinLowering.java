@@ -70,7 +70,9 @@ final class JoinLowering {
         }
         if (step.kind() == JoinKind.INNER) {
             right = right.prefilter(branch.findCommonPredicates().stream()
-                    .filter(predicate -> Scalars.refersOnlyTo(predicate, branch.level() + 1)).map(Scalars::localize).toList());
+                    .filter(predicate -> Scalars.refersOnlyTo(predicate, branch.level() + 1))
+                    .map(Scalars::localize)
+                    .toList());
         }
         JoinChain chain = JoinChain.of(step.relation());
         return right.filter(step.keys().stream()

@@ -1,15 +1,14 @@
 package dev.lockstep.optimizer.lowering;
 
-import dev.lockstep.optimizer.prejoin.DimensionPrejoin;
-import dev.lockstep.optimizer.relation.Relations;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.optimizer.prejoin.DimensionPrejoin;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
+import dev.lockstep.optimizer.relation.Relations;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.optimizer.rewrite.ViewFamily;
@@ -18,7 +17,6 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +27,7 @@ public final class PlanLowering {
     private final PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
     private final Set<Rule> rules;
     private final Map<Integer, ViewFamily> familiesByViewId = new HashMap<>();
-    
+
     /** The chains that are not lowered yet and that share a tree with the others of their root. */
     private final Map<Relation, Set<RelationNode.Chained>> sharedChainsByRoot = new HashMap<>();
 
@@ -42,12 +40,16 @@ public final class PlanLowering {
 
     public static PhysicalPlan lower(List<ViewFamily> families, Relations relations, Set<Rule> rules) {
         PlanLowering lowering = new PlanLowering(rules);
-        families.forEach(family -> family.members().forEach(member -> lowering.familiesByViewId.put(member.viewId(), family)));
+        families.forEach(
+                family -> family.members().forEach(member -> lowering.familiesByViewId.put(member.viewId(), family)));
         if (rules.contains(Rule.PREJOIN_DIMENSIONS)) {
             lowering.replacements.putAll(DimensionPrejoin.rewrite(lowering.listChains(families), relations));
         }
-        lowering.listChains(families).stream().filter(lowering::isShared).forEach(target ->
-                lowering.sharedChainsByRoot.computeIfAbsent(target.chain().root(), _ -> new LinkedHashSet<>()).add(target));
+        lowering.listChains(families).stream()
+                .filter(lowering::isShared)
+                .forEach(target -> lowering.sharedChainsByRoot
+                        .computeIfAbsent(target.chain().root(), _ -> new LinkedHashSet<>())
+                        .add(target));
         families.forEach(family -> SinkLowering.addSink(family, lowering.openAllColumns(family.relation())));
         return lowering.builder.build();
     }
@@ -55,11 +57,16 @@ public final class PlanLowering {
     private List<RelationNode.Chained> listChains(List<ViewFamily> families) {
         Set<RelationNode> nodes = new LinkedHashSet<>();
         families.forEach(family -> collectNodes(family.relation(), nodes));
-        return nodes.stream().filter(RelationNode.Chained.class::isInstance).map(RelationNode.Chained.class::cast).toList();
+        return nodes.stream()
+                .filter(RelationNode.Chained.class::isInstance)
+                .map(RelationNode.Chained.class::cast)
+                .toList();
     }
 
     private void collectNodes(Relation relation, Set<RelationNode> nodes) {
-        RelationNode node = relation.getNode() instanceof RelationNode.Chained chained ? replacements.getOrDefault(chained, chained) : relation.getNode();
+        RelationNode node = relation.getNode() instanceof RelationNode.Chained chained
+                ? replacements.getOrDefault(chained, chained)
+                : relation.getNode();
         if (nodes.add(node)) {
             node.getInputs().forEach(input -> collectNodes(input, nodes));
         }
@@ -130,8 +137,10 @@ public final class PlanLowering {
     /** A tree may join a relation that is one of its own targets; that target is then lowered alone. */
     private RowStream lowerChain(RelationNode.Chained target) {
         if (!streams.containsKey(target)) {
-            Set<RelationNode.Chained> shared = isShared(target) ? sharedChainsByRoot.remove(target.chain().root()) : null;
-            ChainTree.lower(shared != null ? shared : Set.of(target), this::open, rules).forEach(streams::putIfAbsent);
+            Set<RelationNode.Chained> shared =
+                    isShared(target) ? sharedChainsByRoot.remove(target.chain().root()) : null;
+            ChainTree.lower(shared != null ? shared : Set.of(target), this::open, rules)
+                    .forEach(streams::putIfAbsent);
         }
         return requireNonNull(streams.get(target));
     }

@@ -1,29 +1,29 @@
 package dev.lockstep.optimizer.prejoin;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import dev.lockstep.optimizer.relation.JoinChain;
-import dev.lockstep.plan.logical.JoinKind;
-import dev.lockstep.optimizer.relation.JoinStep;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
-import java.util.Optional;
+import com.google.common.collect.Sets;
+import dev.lockstep.optimizer.prejoin.MergedTables.TableColumn;
+import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
 import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.JoinKind;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import com.google.common.collect.Sets;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import static com.google.common.collect.ImmutableSet.toImmutableSet;
-
-import dev.lockstep.optimizer.prejoin.MergedTables.TableColumn;
 
 /**
  * Turns {@code (facts JOIN table) JOIN dimension} under an aggregation into {@code facts JOIN (table LEFT JOIN
@@ -44,13 +44,19 @@ public final class DimensionPrejoin {
     }
 
     /** Returns the replacement of each target to which the rule applies. It prejoins one foreign key per table. */
-    public static Map<RelationNode.Chained, RelationNode.Chained> rewrite(Collection<RelationNode.Chained> targets, Relations relations) {
+    public static Map<RelationNode.Chained, RelationNode.Chained> rewrite(
+            Collection<RelationNode.Chained> targets, Relations relations) {
         Map<Relation, DimensionPrejoin> prejoinsByTable = new LinkedHashMap<>();
-        targets.stream().filter(RelationNode.Aggregation.class::isInstance).forEach(target -> collectDimensions(target.chain(), prejoinsByTable));
+        targets.stream()
+                .filter(RelationNode.Aggregation.class::isInstance)
+                .forEach(target -> collectDimensions(target.chain(), prejoinsByTable));
         Map<RelationNode.Chained, RelationNode.Chained> replacements = new HashMap<>();
         for (DimensionPrejoin prejoin : prejoinsByTable.values()) {
-            List<ChainRewrite> rewrites = targets.stream().filter(target -> !replacements.containsKey(target))
-                    .map(prejoin::findRewrite).flatMap(Optional::stream).toList();
+            List<ChainRewrite> rewrites = targets.stream()
+                    .filter(target -> !replacements.containsKey(target))
+                    .map(prejoin::findRewrite)
+                    .flatMap(Optional::stream)
+                    .toList();
             prejoin.applyRewrites(rewrites, relations, replacements);
         }
         return replacements;
@@ -60,7 +66,9 @@ public final class DimensionPrejoin {
         for (int source = 1; source <= chain.steps().size(); source++) {
             ForeignKey key = ForeignKey.match(chain, source);
             JoinStep step = chain.steps().get(source - 1);
-            if (key != null && ForeignKey.getOwner(step) != 0 && !step.relation().equals(key.table())) {
+            if (key != null
+                    && ForeignKey.getOwner(step) != 0
+                    && !step.relation().equals(key.table())) {
                 DimensionPrejoin prejoin = prejoinsByTable.computeIfAbsent(key.table(), _ -> new DimensionPrejoin(key));
                 if (prejoin.key.equals(key)) {
                     prejoin.dimensions.add(step.relation());
@@ -85,47 +93,76 @@ public final class DimensionPrejoin {
     }
 
     private List<Integer> findDimensionSources(JoinChain chain, int owner) {
-        return IntStream.rangeClosed(1, chain.steps().size()).filter(source -> {
-            JoinStep step = chain.steps().get(source - 1);
-            return key.equals(ForeignKey.match(chain, source)) && ForeignKey.getOwner(step) == owner && dimensions.contains(step.relation());
-        }).boxed().toList();
+        return IntStream.rangeClosed(1, chain.steps().size())
+                .filter(source -> {
+                    JoinStep step = chain.steps().get(source - 1);
+                    return key.equals(ForeignKey.match(chain, source))
+                            && ForeignKey.getOwner(step) == owner
+                            && dimensions.contains(step.relation());
+                })
+                .boxed()
+                .toList();
     }
 
-    private void applyRewrites(List<ChainRewrite> rewrites, Relations relations, Map<RelationNode.Chained, RelationNode.Chained> replacements) {
-        List<ChainRewrite> factRewrites = rewrites.stream().filter(rewrite -> !rewrite.isAnchorADimension()).toList();
+    private void applyRewrites(
+            List<ChainRewrite> rewrites,
+            Relations relations,
+            Map<RelationNode.Chained, RelationNode.Chained> replacements) {
+        List<ChainRewrite> factRewrites = rewrites.stream()
+                .filter(rewrite -> !rewrite.isAnchorADimension())
+                .toList();
         if (factRewrites.stream().allMatch(rewrite -> rewrite.dimensions().isEmpty())) {
             return;
         }
         Set<TableColumn> factColumns = collectUsedColumns(factRewrites);
         Map<Relation, TableColumn> markers = Maps.toMap(dimensions, dimension -> chooseMarker(dimension, factColumns));
-        MergedTables merged = MergedTables.joinOnPrimaryKey(List.copyOf(dimensions),
-                Sets.union(collectUsedColumns(rewrites), Set.copyOf(markers.values())), relations);
+        MergedTables merged = MergedTables.joinOnPrimaryKey(
+                List.copyOf(dimensions),
+                Sets.union(collectUsedColumns(rewrites), Set.copyOf(markers.values())),
+                relations);
         MergedTables extended = extendTable(merged, Sets.union(factColumns, Set.copyOf(markers.values())), relations);
-        rewrites.forEach(rewrite -> replacements.put(rewrite.target(),
-                rewrite.apply(rewrite.isAnchorADimension() ? merged : extended, dimension -> requireNonNull(markers.get(dimension)))));
+        rewrites.forEach(rewrite -> replacements.put(
+                rewrite.target(),
+                rewrite.apply(
+                        rewrite.isAnchorADimension() ? merged : extended,
+                        dimension -> requireNonNull(markers.get(dimension)))));
     }
 
     private static Set<TableColumn> collectUsedColumns(List<ChainRewrite> rewrites) {
-        return rewrites.stream().flatMap(rewrite -> rewrite.listUsedColumns().stream()).collect(toImmutableSet());
+        return rewrites.stream()
+                .flatMap(rewrite -> rewrite.listUsedColumns().stream())
+                .collect(toImmutableSet());
     }
 
     /** Prefers a column that is stored anyway, if it is never NULL and is text, which no increment turns into an error. */
     private static TableColumn chooseMarker(Relation dimension, Set<TableColumn> used) {
         return IntStream.range(0, dimension.getColumnCount())
-                .filter(column -> dimension.isNonNull(column) && dimension.getTypes().get(column).isText())
-                .mapToObj(column -> new TableColumn(dimension, column)).filter(used::contains).findFirst()
-                .orElse(new TableColumn(dimension, dimension.getUniqueKeys().getFirst().getFirst()));
+                .filter(column -> dimension.isNonNull(column)
+                        && dimension.getTypes().get(column).isText())
+                .mapToObj(column -> new TableColumn(dimension, column))
+                .filter(used::contains)
+                .findFirst()
+                .orElse(new TableColumn(
+                        dimension, dimension.getUniqueKeys().getFirst().getFirst()));
     }
 
     /** Returns the table's primary key, its other used columns and the used columns of its dimensions. */
     private MergedTables extendTable(MergedTables merged, Set<TableColumn> used, Relations relations) {
         MergedTables table = MergedTables.of(key.table());
-        List<TableColumn> primaryKey = Scalars.mapAll(table.keyColumns(), column -> new TableColumn(key.table(), column));
-        List<TableColumn> tableColumns = Stream.concat(primaryKey.stream(), table.listColumnsIn(used).stream()).distinct().toList();
+        List<TableColumn> primaryKey =
+                Scalars.mapAll(table.keyColumns(), column -> new TableColumn(key.table(), column));
+        List<TableColumn> tableColumns = Stream.concat(primaryKey.stream(), table.listColumnsIn(used).stream())
+                .distinct()
+                .toList();
         List<TableColumn> dimensionColumns = merged.listColumnsIn(used);
-        JoinStep step = merged.createStep(JoinKind.LEFT, List.of(key.table().getColumns().get(key.column())));
-        Relation relation = relations.select(JoinChain.of(key.table(), step), Scalars.concatenate(
-                Scalars.mapAll(tableColumns, column -> table.referTo(column, 0)), Scalars.mapAll(dimensionColumns, column -> merged.referTo(column, 1))));
-        return new MergedTables(relation, Scalars.concatenate(tableColumns, dimensionColumns), Scalars.listIndexes(primaryKey.size()));
+        JoinStep step = merged.createStep(
+                JoinKind.LEFT, List.of(key.table().getColumns().get(key.column())));
+        Relation relation = relations.select(
+                JoinChain.of(key.table(), step),
+                Scalars.concatenate(
+                        Scalars.mapAll(tableColumns, column -> table.referTo(column, 0)),
+                        Scalars.mapAll(dimensionColumns, column -> merged.referTo(column, 1))));
+        return new MergedTables(
+                relation, Scalars.concatenate(tableColumns, dimensionColumns), Scalars.listIndexes(primaryKey.size()));
     }
 }

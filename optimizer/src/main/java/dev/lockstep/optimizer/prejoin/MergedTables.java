@@ -1,21 +1,21 @@
 package dev.lockstep.optimizer.prejoin;
 
-import java.util.ArrayList;
-import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.optimizer.relation.JoinChain;
-import dev.lockstep.plan.logical.JoinKind;
-import dev.lockstep.optimizer.relation.JoinStep;
-import java.util.List;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
 import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.physical.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relation with at most one row per key that holds columns of several tables. A table's columns are NULL where it has no
@@ -29,21 +29,29 @@ record MergedTables(Relation relation, List<@Nullable TableColumn> columns, List
     record TableColumn(Relation table, int column) {}
 
     static MergedTables of(Relation table) {
-        return new MergedTables(table, Scalars.mapAll(Scalars.listIndexes(table.getColumnCount()), column -> new TableColumn(table, column)),
+        return new MergedTables(
+                table,
+                Scalars.mapAll(Scalars.listIndexes(table.getColumnCount()), column -> new TableColumn(table, column)),
                 table.getUniqueKeys().getFirst());
     }
 
     /** Returns the full join of {@code tables} on their one-column primary keys, with the columns in {@code used}. */
     static MergedTables joinOnPrimaryKey(List<Relation> tables, Set<TableColumn> used, Relations relations) {
-        return tables.stream().map(MergedTables::of).reduce((left, right) -> left.joinFully(right, used, relations)).orElseThrow();
+        return tables.stream()
+                .map(MergedTables::of)
+                .reduce((left, right) -> left.joinFully(right, used, relations))
+                .orElseThrow();
     }
 
     /** Returns the step that looks up this relation by {@code leftKeys}. */
     JoinStep createStep(JoinKind kind, List<Expression> leftKeys) {
-        List<JoinStep.Key> keys = Scalars.mapAll(Scalars.listIndexes(leftKeys.size()),
-                index -> new JoinStep.Key(leftKeys.get(index), relation.getColumns().get(keyColumns.get(index)), false));
+        List<JoinStep.Key> keys = Scalars.mapAll(
+                Scalars.listIndexes(leftKeys.size()),
+                index -> new JoinStep.Key(
+                        leftKeys.get(index), relation.getColumns().get(keyColumns.get(index)), false));
         boolean isTable = relation.getNode() instanceof RelationNode.Table;
-        return new JoinStep(relation, kind, keys, List.of(), isTable ? Operator.RightAccess.TABLE : Operator.RightAccess.UNIQUE);
+        return new JoinStep(
+                relation, kind, keys, List.of(), isTable ? Operator.RightAccess.TABLE : Operator.RightAccess.UNIQUE);
     }
 
     /** Returns a reference to {@code column}, for a chain in which this relation is {@code source}. */
@@ -59,13 +67,24 @@ record MergedTables(Relation relation, List<@Nullable TableColumn> columns, List
     private MergedTables joinFully(MergedTables right, Set<TableColumn> used, Relations relations) {
         List<TableColumn> leftColumns = listColumnsIn(used);
         List<TableColumn> rightColumns = right.listColumnsIn(used);
-        Relation matched = selectWithKey(right.createStep(JoinKind.LEFT, getKeys()), relations, Scalars.concatenate(
-                Scalars.mapAll(leftColumns, column -> referTo(column, 0)), Scalars.mapAll(rightColumns, column -> right.referTo(column, 1))));
-        Relation unmatched = right.selectWithKey(createStep(JoinKind.ANTI, right.getKeys()), relations, Scalars.concatenate(
-                Scalars.mapAll(leftColumns, column -> new Literal(null, referTo(column, 0).type())), Scalars.mapAll(rightColumns, column -> right.referTo(column, 0))));
+        Relation matched = selectWithKey(
+                right.createStep(JoinKind.LEFT, getKeys()),
+                relations,
+                Scalars.concatenate(
+                        Scalars.mapAll(leftColumns, column -> referTo(column, 0)),
+                        Scalars.mapAll(rightColumns, column -> right.referTo(column, 1))));
+        Relation unmatched = right.selectWithKey(
+                createStep(JoinKind.ANTI, right.getKeys()),
+                relations,
+                Scalars.concatenate(
+                        Scalars.mapAll(
+                                leftColumns,
+                                column -> new Literal(null, referTo(column, 0).type())),
+                        Scalars.mapAll(rightColumns, column -> right.referTo(column, 0))));
         List<@Nullable TableColumn> mergedColumns = new ArrayList<>(Scalars.concatenate(leftColumns, rightColumns));
         mergedColumns.addFirst(null);
-        return new MergedTables(relations.intern(new RelationNode.Union(List.of(matched, unmatched))), mergedColumns, List.of(0));
+        return new MergedTables(
+                relations.intern(new RelationNode.Union(List.of(matched, unmatched))), mergedColumns, List.of(0));
     }
 
     private Relation selectWithKey(JoinStep step, Relations relations, List<Expression> outputs) {

@@ -1,18 +1,17 @@
 package dev.lockstep.optimizer.relation;
 
-import java.util.function.UnaryOperator;
-
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A left-deep join with the conjuncts that filter its result. The root is source 0 and step i adds source i + 1; see
  * {@link Scalars} for the column indexes. Chains with equal prefixes therefore have equal expressions over them.
  *
-  * @param matchTests the predicates that test whether a lookup found a row; they never fail
+ * @param matchTests the predicates that test whether a lookup found a row; they never fail
  * @param defersErrors whether the chain serves a family of views, so that a row for which a predicate fails must reach
  *     the sink, which knows the one view that depends on it
  */
@@ -21,9 +20,14 @@ public record JoinChain(
         List<JoinStep> steps,
         List<Expression> predicates,
         List<Operator.TemporalFilter> temporalFilters,
-        List<Expression> matchTests, boolean defersErrors) {
+        List<Expression> matchTests,
+        boolean defersErrors) {
     /** Creates a chain that raises its errors. */
-    public JoinChain(Relation root, List<JoinStep> steps, List<Expression> predicates, List<Operator.TemporalFilter> temporalFilters) {
+    public JoinChain(
+            Relation root,
+            List<JoinStep> steps,
+            List<Expression> predicates,
+            List<Operator.TemporalFilter> temporalFilters) {
         this(root, steps, predicates, temporalFilters, List.of(), false);
     }
 
@@ -37,14 +41,26 @@ public record JoinChain(
     }
 
     public JoinChain addMatchTests(List<Expression> tests) {
-        return new JoinChain(root, steps, Scalars.concatenate(predicates, tests), temporalFilters, Scalars.concatenate(matchTests, tests), defersErrors);
+        return new JoinChain(
+                root,
+                steps,
+                Scalars.concatenate(predicates, tests),
+                temporalFilters,
+                Scalars.concatenate(matchTests, tests),
+                defersErrors);
     }
 
     /** Replaces each expression over the chain's columns. */
     public JoinChain mapExpressions(UnaryOperator<Expression> mapper) {
-        return new JoinChain(root, Scalars.mapAll(steps, step -> step.mapExpressions(mapper)), Scalars.mapAll(predicates, mapper),
-                Scalars.mapAll(temporalFilters, filter -> new Operator.TemporalFilter(filter.comparison(), mapper.apply(filter.bound()))),
-                Scalars.mapAll(matchTests, mapper), defersErrors);
+        return new JoinChain(
+                root,
+                Scalars.mapAll(steps, step -> step.mapExpressions(mapper)),
+                Scalars.mapAll(predicates, mapper),
+                Scalars.mapAll(
+                        temporalFilters,
+                        filter -> new Operator.TemporalFilter(filter.comparison(), mapper.apply(filter.bound()))),
+                Scalars.mapAll(matchTests, mapper),
+                defersErrors);
     }
 
     /** Returns the predicates and the bounds of the temporal filters. */

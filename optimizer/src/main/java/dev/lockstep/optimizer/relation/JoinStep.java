@@ -1,12 +1,11 @@
 package dev.lockstep.optimizer.relation;
 
-import java.util.function.UnaryOperator;
-
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Joins {@code relation} to the sources that precede it in a {@link JoinChain}.
@@ -49,6 +48,11 @@ public record JoinStep(
 
     /** Replaces each expression over the chain's columns. */
     public JoinStep mapExpressions(UnaryOperator<Expression> mapper) {
-        return new JoinStep(relation, kind, Scalars.mapAll(keys, key -> new Key(mapper.apply(key.left()), key.right(), key.nullsMatch())), Scalars.mapAll(residual, mapper), access);
+        return new JoinStep(
+                relation,
+                kind,
+                Scalars.mapAll(keys, key -> new Key(mapper.apply(key.left()), key.right(), key.nullsMatch())),
+                Scalars.mapAll(residual, mapper),
+                access);
     }
 }

@@ -1,8 +1,5 @@
 package dev.lockstep.optimizer.relation;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
@@ -10,6 +7,8 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The definition of a {@link Relation}: the normal form between the logical and the physical plan. */
 public sealed interface RelationNode {
@@ -61,15 +60,22 @@ public sealed interface RelationNode {
      * COUNT and SUM by {@code keys} and {@code routeKeys}. The columns are the keys, the calls, the route keys and, if the
      * chain defers errors, a check column that is true or the error of a predicate.
      */
-    record Aggregation(JoinChain chain, List<Expression> keys, List<AggregateCall> calls, List<Expression> routeKeys) implements Chained {
+    record Aggregation(JoinChain chain, List<Expression> keys, List<AggregateCall> calls, List<Expression> routeKeys)
+            implements Chained {
         @Override
         public List<Expression> listOutputExpressions() {
-            return Stream.concat(Stream.of(keys, routeKeys), calls.stream().map(AggregateCall::arguments)).flatMap(List::stream).toList();
+            return Stream.concat(Stream.of(keys, routeKeys), calls.stream().map(AggregateCall::arguments))
+                    .flatMap(List::stream)
+                    .toList();
         }
 
         @Override
         public Aggregation rebuild(JoinChain otherChain, UnaryOperator<Expression> mapper) {
-            return new Aggregation(otherChain, Scalars.mapAll(keys, mapper), Scalars.mapAll(calls, call -> call.mapExpressions(mapper)), Scalars.mapAll(routeKeys, mapper));
+            return new Aggregation(
+                    otherChain,
+                    Scalars.mapAll(keys, mapper),
+                    Scalars.mapAll(calls, call -> call.mapExpressions(mapper)),
+                    Scalars.mapAll(routeKeys, mapper));
         }
     }
 

@@ -87,7 +87,8 @@ final class ConstantLifter {
             }
         }
         return new LiftedChain(
-                new JoinChain(root.relation(), chain.steps(), predicates, chain.temporalFilters(), List.of(), true), routeKeys);
+                new JoinChain(root.relation(), chain.steps(), predicates, chain.temporalFilters(), List.of(), true),
+                routeKeys);
     }
 
     private Lifted liftSelection(Relation original, RelationNode.Selection selection) {

@@ -205,7 +205,8 @@ public final class Normalizer {
         List<Expression> summands =
                 calls.stream().flatMap(call -> call.arguments().stream()).toList();
         ChainedPlan chained = buildChain(input, predicates, keys, summands, LogicalPlan.TopK.UNLIMITED);
-        RelationNode.Aggregation aggregation = new RelationNode.Aggregation(chained.chain(), keys, calls, List.of()).rebuild(chained.chain(), chained.translator());
+        RelationNode.Aggregation aggregation = new RelationNode.Aggregation(chained.chain(), keys, calls, List.of())
+                .rebuild(chained.chain(), chained.translator());
         return relations.intern(
                 rules.contains(Rule.FACTOR_PRODUCTS) ? ProductFactoring.apply(relations, aggregation) : aggregation);
     }
