@@ -12,8 +12,9 @@ import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -32,12 +33,19 @@ final class CrossingLog {
     private final RowTable table;
     private final ColumnCodec codec = new ColumnCodec();
     private final ByteWriter writer = new ByteWriter();
-    private Long2ObjectMap<Batch> stepRowsByCrossing = new Long2ObjectOpenHashMap<>();
+    private final Batch stepRows;
+    private final Batch crossingRows;
+    private final List<Run> runs = new ArrayList<>();
 
     /** A number that hashes to this shard, which is where a partitioned table's rows must be. */
     private final long origin;
 
+    /** Consecutive rows of {@link #stepRows} with one crossing. */
+    private record Run(long crossing, int from, int count) {}
+
     CrossingLog(OperatorContext context) {
+        stepRows = new Batch(context.getNode().valueTypes().size());
+        crossingRows = new Batch(stepRows.getColumnCount());
         shard = context.getShard();
         pool = shard.getPool();
         table = context.openTable(
@@ -59,23 +67,27 @@ final class CrossingLog {
 
     /** Adds {@code count} rows that have one crossing, starting at {@code from}. */
     void addRows(long crossing, Batch rows, int from, int count) {
-        Batch stepRows = stepRowsByCrossing.computeIfAbsent(crossing, _ -> new Batch(rows.getColumnCount()));
+        runs.add(new Run(crossing, stepRows.getRowCount(), count));
         Batches.appendRange(rows, from, count, stepRows);
     }
 
     /** Stores the rows that were added; it is called once per step. */
     void storeStep() {
-        if (stepRowsByCrossing.isEmpty()) {
-            return;
+        runs.sort(Comparator.comparingLong(Run::crossing));
+        for (int index = 0; index < runs.size(); index++) {
+            Run run = runs.get(index);
+            Batches.appendRange(stepRows, run.from(), run.count(), crossingRows);
+            if (index + 1 == runs.size() || runs.get(index + 1).crossing() != run.crossing()) {
+                writer.clear();
+                codec.encodeBatch(crossingRows, pool, writer);
+                crossingRows.clear();
+                int row = table.findOrInsert(
+                        new long[] {run.crossing(), shard.store().getTimestamp(), origin});
+                table.set(row, ROWS_COLUMN, pool.intern(writer.getArray(), 0, writer.getSize()));
+            }
         }
-        for (Long2ObjectMap.Entry<Batch> entry : stepRowsByCrossing.long2ObjectEntrySet()) {
-            writer.clear();
-            codec.encodeBatch(entry.getValue(), pool, writer);
-            int row = table.findOrInsert(
-                    new long[] {entry.getLongKey(), shard.store().getTimestamp(), origin});
-            table.set(row, ROWS_COLUMN, pool.intern(writer.getArray(), 0, writer.getSize()));
-        }
-        stepRowsByCrossing = new Long2ObjectOpenHashMap<>();
+        runs.clear();
+        stepRows.clear();
     }
 
     /** Moves one step's rows with this crossing to {@code rows}, and returns false if there were none left. */
