@@ -52,6 +52,7 @@ public final class Exchange {
     private final Map<Integer, NeighborLink> links = new TreeMap<>();
     private final TreeMap<Round, Map<Integer, List<Parcel>>> inbox = new TreeMap<>();
     private @Nullable Transfer transfer;
+    private @Nullable Round lastRequestedRound;
     private Round lastFinishedRound;
     private long completedTimestamp;
     private int idleTickCount;
@@ -129,6 +130,23 @@ public final class Exchange {
             inbox.computeIfAbsent(message.round(), _ -> new TreeMap<>())
                     .putIfAbsent(message.sourceGroup(), message.parcels());
             finishRoundIfComplete();
+            requestSkippedRound(link, message.sourceGroup());
+        }
+    }
+
+    /** Connections keep their order, so a message of a later round shows that the awaited one was lost. */
+    private void requestSkippedRound(NeighborLink link, int sourceGroup) {
+        if (transfer == null
+                || transfer.round.equals(lastRequestedRound)
+                || !getNeighbors(transfer.round).contains(sourceGroup)) {
+            return;
+        }
+        Map.Entry<Round, Map<Integer, List<Parcel>>> later = inbox.higherEntry(transfer.round);
+        if (later != null
+                && later.getValue().containsKey(sourceGroup)
+                && !inbox.getOrDefault(transfer.round, Map.of()).containsKey(sourceGroup)) {
+            lastRequestedRound = transfer.round;
+            sendStatus(link, link.getReplicas(), true, transfer.round);
         }
     }
 

@@ -1,0 +1,149 @@
+package dev.lockstep.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.transport.simulation.SimulatedNetwork;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stalls are measured in simulated time. */
+class RecoveryTest {
+    private static final long MAX_MASKED_STALL_MILLIS = 250;
+
+    @Test
+    void masksPausedReplicasOfDifferentGroups() {
+        try (TestCluster cluster = new TestCluster(1, 6)) {
+            List<SimulatedNode> paused = List.of(
+                    cluster.getReplicas(0).getFirst(), cluster.getReplicas(2).getLast());
+            paused.forEach(SimulatedNode::pause);
+            cluster.runForSeconds(12);
+            paused.forEach(SimulatedNode::resume);
+            paused.forEach(node -> cluster.waitForState(node, State.SERVING));
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_MASKED_STALL_MILLIS);
+            cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200_000, 100_000_000})
+    void restartsEveryWorkerInTurnWithoutStall(long bufferBytes) {
+        WorkerConfiguration worker = WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited())
+                .withBufferBytes(bufferBytes, bufferBytes);
+        try (TestCluster cluster = new TestCluster(2, 4, worker, TestCluster.COORDINATOR)) {
+            List<Long> generations = cluster.getGenerations(cluster.getWorkers().getFirst());
+            for (SimulatedNode node : cluster.getWorkers()) {
+                node.kill();
+                cluster.runForSeconds(3);
+                node.start();
+                cluster.waitForState(node, State.SERVING);
+            }
+            assertThat(cluster.getGenerations(cluster.getWorkers().getFirst())).isEqualTo(generations);
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_MASKED_STALL_MILLIS);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void replacesDeadWorkerBySpare() {
+        try (TestCluster cluster = new TestCluster(3, 4)) {
+            SimulatedNode spare = cluster.addWorker(TestCluster.WORKER.withSpare(true));
+            List<SimulatedNode> replicas = cluster.getReplicas(1);
+            replicas.getFirst().kill();
+            cluster.waitForState(spare, State.SERVING);
+            replicas.getLast().kill();
+            cluster.runForSeconds(8);
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_MASKED_STALL_MILLIS);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void replacesStraggler() {
+        try (TestCluster cluster = new TestCluster(4, 4)) {
+            SimulatedNode spare = cluster.addWorker(TestCluster.WORKER.withSpare(true));
+            SimulatedNode slow = cluster.getReplicas(0).getFirst();
+            slow.setComputeDelay(Duration.ofMillis(30));
+            cluster.waitForState(spare, State.SERVING);
+            cluster.waitUntil(status -> status.findWorker(slow.getAddress()).replicaGroup() == null);
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_MASKED_STALL_MILLIS);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void rollsBackWhenBothReplicasRestart() {
+        try (TestCluster cluster = new TestCluster(5, 6)) {
+            cluster.runForSeconds(12);
+            List<SimulatedNode> replicas = cluster.getReplicas(1);
+            replicas.forEach(SimulatedNode::kill);
+            replicas.forEach(SimulatedNode::start);
+            cluster.runForSeconds(5);
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(3_000);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void borrowsReplicaWhenGroupIsDestroyed() {
+        try (TestCluster cluster = new TestCluster(6, 4)) {
+            cluster.runForSeconds(7);
+            cluster.getReplicas(0).forEach(SimulatedNode::kill);
+            cluster.runForSeconds(20);
+            assertThat(cluster.getStatus().isServing()).isTrue();
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void recoversFromPowerLossOfAllServers() {
+        try (TestCluster cluster = new TestCluster(7, 4)) {
+            cluster.runForSeconds(23);
+            List<SimulatedNode> servers = cluster.simulation.getNodes().stream()
+                    .filter(node -> !node.getAddress().host().equals("gateway"))
+                    .toList();
+            servers.forEach(SimulatedNode::losePower);
+            cluster.runForSeconds(2);
+            servers.forEach(SimulatedNode::start);
+            cluster.runForSeconds(15);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void namesUnreplicatedWorkerThatHoldsBackFrontier() {
+        try (TestCluster cluster =
+                new TestCluster(8, 3, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            SimulatedNode slow = cluster.getReplicas(1).getFirst();
+            slow.setComputeDelay(Duration.ofMillis(20));
+            cluster.runForSeconds(5);
+            assertThat(cluster.getStatus().frontierHolder()).isEqualTo(slow.getAddress());
+            SimulatedNode killed = cluster.getReplicas(2).getFirst();
+            killed.kill();
+            cluster.runForSeconds(3);
+            assertThat(cluster.getStatus().frontierHolder()).isEqualTo(killed.getAddress());
+            killed.start();
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void repairsLostAndReorderedMessages() {
+        try (TestCluster cluster =
+                new TestCluster(9, 3, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            cluster.simulation
+                    .getNetwork()
+                    .setFaults(new SimulatedNetwork.Faults(0.05, 0.05, 0.2, Duration.ofMillis(50)));
+            long startTimestamp = cluster.getClient().getPublishedTimestamp();
+            cluster.runForSeconds(30);
+            assertThat(cluster.getClient().getPublishedTimestamp() - startTimestamp)
+                    .isGreaterThan(20_000);
+            cluster.verifyResults();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package dev.lockstep.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.sequencer.LogService;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.coordinator.WorkerCoordinator;
+import dev.lockstep.worker.status.ReplicaStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A simulated cluster of one sequencer, three log nodes, workers, and a {@link BankClient} in the role of a gateway. */
+final class TestCluster implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+    static final WorkerConfiguration WORKER = WorkerConfiguration.createDefault(1, MemoryBudget.createUnlimited());
+    static final CoordinatorConfiguration COORDINATOR =
+            CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(5));
+
+    private static final List<Address> SEEDS = List.of(new Address("sequencer", 1));
+
+    final Simulation simulation;
+    private final Map<Address, SimulatedNode> workers = new LinkedHashMap<>();
+    private final Map<Address, WorkerNode> processes = new HashMap<>();
+    private BankClient client;
+
+    TestCluster(long seed, int workerCount) {
+        this(seed, workerCount, WORKER, COORDINATOR);
+    }
+
+    /** Starts the nodes, creates the schema and starts the traffic. */
+    TestCluster(long seed, int workerCount, WorkerConfiguration worker, CoordinatorConfiguration coordinator) {
+        simulation = new Simulation(seed);
+        simulation.addNode(SEEDS.getFirst(), environment -> {
+            Messenger messenger = new Messenger(environment);
+            SequencerConfiguration configuration =
+                    SequencerConfiguration.createDefault(SEEDS).withTimestampInterval(Duration.ofMillis(50));
+            SequencerNode sequencer =
+                    new SequencerNode(messenger, configuration, describeNode("sequencer", NodeRole.SEQUENCER));
+            new WorkerCoordinator(messenger, sequencer, coordinator.withInitialWorkerCount(workerCount));
+        });
+        for (String name : List.of("log1", "log2", "log3")) {
+            simulation.addNode(
+                    new Address(name, 1),
+                    environment -> new LogService(new Messenger(environment), SEEDS, describeNode(name, NodeRole.LOG)));
+        }
+        IntStream.range(0, workerCount).forEach(_ -> addWorker(worker));
+        simulation.addNode(new Address("gateway", 1), environment -> {
+            Messenger messenger = new Messenger(environment);
+            client = new BankClient(
+                    messenger, new SequencerClient(messenger, SEEDS, describeNode("gateway", NodeRole.GATEWAY)));
+        });
+        waitUntil(WorkerClusterStatus::isServing);
+        changeCatalog(BankClient.SCHEMA);
+        client.startTraffic();
+        simulation.runFor(Duration.ofSeconds(2));
+        client.resetMaxStall();
+    }
+
+    BankClient getClient() {
+        return client;
+    }
+
+    SimulatedNode addWorker(WorkerConfiguration configuration) {
+        Address address = new Address("worker" + workers.size(), 1);
+        SimulatedNode node = simulation.addNode(address, environment -> {
+            WorkerNode process = new WorkerNode(
+                    new Messenger(environment), SEEDS, describeNode(address.host(), NodeRole.WORKER), configuration);
+            processes.put(address, process);
+            environment.addTerminationListener(process::freeState);
+        });
+        workers.put(address, node);
+        return node;
+    }
+
+    List<SimulatedNode> getWorkers() {
+        return List.copyOf(workers.values());
+    }
+
+    List<SimulatedNode> getReplicas(int groupIndex) {
+        return getStatus().workers().stream()
+                .filter(worker -> Objects.equals(worker.replicaGroup(), groupIndex))
+                .map(worker -> workers.get(worker.address()))
+                .toList();
+    }
+
+    /** Returns the generations that {@code node} runs; a rollback or a rescaling changes them. */
+    List<Long> getGenerations(SimulatedNode node) {
+        return processes.get(node.getAddress()).getStatus().replicas().stream()
+                .map(ReplicaStatus::generation)
+                .toList();
+    }
+
+    WorkerClusterStatus getStatus() {
+        return waitFor(client.getWorkers().getCoordinator().getClusterStatus());
+    }
+
+    void changeCatalog(String sql) {
+        waitFor(client.changeCatalog(sql));
+        simulation.runUntil(client::isCatalogActive, TIMEOUT);
+    }
+
+    <T> T waitFor(CompletableFuture<T> future) {
+        return simulation.runUntilComplete(future, TIMEOUT);
+    }
+
+    void runForSeconds(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    void waitUntil(Predicate<WorkerClusterStatus> condition) {
+        long deadlineNanos = simulation.getNanos() + TIMEOUT.toNanos();
+        for (WorkerClusterStatus status = getStatus(); !condition.test(status); status = getStatus()) {
+            assertThat(simulation.getNanos()).as("waiting in %s", status).isLessThan(deadlineNanos);
+            simulation.runFor(Duration.ofMillis(200));
+        }
+    }
+
+    /** Waits for a heartbeat that is sent after this call, and then for {@code expected}. */
+    void waitForState(SimulatedNode node, State expected) {
+        runForSeconds(1);
+        waitUntil(status -> status.workers().stream()
+                .anyMatch(worker -> worker.address().equals(node.getAddress()) && worker.state() == expected));
+    }
+
+    /** Checks every published timestamp, the whole history and a scan against the acknowledged transactions. */
+    void verifyResults() {
+        client.stopTraffic();
+        simulation.runUntil(client::isSettled, TIMEOUT);
+        client.verifyFeed();
+        waitFor(client.verifyHistory());
+        waitFor(client.verifyScan());
+    }
+
+    @Override
+    public void close() {
+        simulation.getNodes().forEach(SimulatedNode::kill);
+    }
+
+    private static NodeDescriptor describeNode(String name, NodeRole role) {
+        return new NodeDescriptor(name, role, "", name);
+    }
+}

@@ -1,0 +1,35 @@
+package dev.lockstep.worker.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ExchangeGridTest {
+    @Test
+    void routesEveryDistanceThroughSymmetricNeighbors() {
+        for (int groupCount = 1; groupCount <= 600; groupCount++) {
+            ExchangeGrid grid = new ExchangeGrid(groupCount);
+            List<Set<Integer>> neighborsOfZero = IntStream.range(0, grid.getHopCount())
+                    .<Set<Integer>>mapToObj(hop -> grid.getNeighbors(0, hop))
+                    .toList();
+            for (int destination = 0; destination < groupCount; destination++) {
+                int remainingDistance = grid.getDistance(0, destination);
+                int position = 0;
+                for (int hop = 0; hop < grid.getHopCount(); hop++) {
+                    int stride = grid.getStride(hop, remainingDistance);
+                    assertThat(stride == 0 || neighborsOfZero.get(hop).contains(grid.getGroupAt(0, stride)))
+                            .isTrue();
+                    assertThat(stride == 0 || neighborsOfZero.get(hop).contains(grid.getGroupAt(0, -stride)))
+                            .isTrue();
+                    position = grid.getGroupAt(position, stride);
+                    remainingDistance -= stride;
+                }
+                assertThat(position).as("groupCount=%d", groupCount).isEqualTo(destination);
+            }
+            assertThat(neighborsOfZero.stream().mapToInt(Set::size).sum()).isLessThanOrEqualTo(24);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.lockstep.worker.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.topology.GroupRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OutputCollectorTest {
+    private final List<CompletedTimestamp> emitted = new ArrayList<>();
+    private final AtomicInteger divergenceCount = new AtomicInteger();
+    private OutputCollector collector;
+
+    @BeforeEach
+    void createCollector() {
+        new Simulation(1)
+                .addNode(
+                        new Address("gateway", 1),
+                        environment -> collector = new OutputCollector(
+                                new Messenger(environment),
+                                new GroupRange(0, 2).split(2),
+                                false,
+                                emitted::add,
+                                divergenceCount::incrementAndGet));
+    }
+
+    @Test
+    void emitsOnceWhenEveryGroupHasAnswered() {
+        collector.acceptPart(0, createPart(5, 10, 1, 2));
+        collector.acceptPart(0, createPart(5, 10, 1, 2));
+        assertThat(emitted).isEmpty();
+        collector.acceptPart(1, createPart(5, 20, 2));
+        collector.acceptPart(1, createPart(5, 20, 2));
+        assertThat(emitted).singleElement().satisfies(completed -> {
+            assertThat(completed.views().ids()).containsExactly(2);
+            assertThat(completed.deltas()).extracting(ViewDelta::viewId).containsExactly(2, 2);
+        });
+    }
+
+    @Test
+    void neverEmitsOlderTimestamp() {
+        collector.acceptPart(0, createPart(5, 0));
+        collector.acceptPart(0, createPart(6, 0));
+        collector.acceptPart(1, createPart(6, 0));
+        collector.acceptPart(1, createPart(5, 0));
+        assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(6L);
+    }
+
+    @Test
+    void stopsAfterChecksumMismatch() {
+        collector.acceptPart(0, createPart(5, 10));
+        collector.acceptPart(1, createPart(5, 20));
+        collector.acceptPart(1, createPart(5, 21));
+        collector.acceptPart(0, createPart(6, 0));
+        collector.acceptPart(1, createPart(6, 0));
+        assertThat(divergenceCount).hasValue(1);
+        assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(5L);
+    }
+
+    private static CompletedTimestamp createPart(long timestamp, long checksum, int... viewIds) {
+        List<ViewDelta> deltas = Arrays.stream(viewIds)
+                .mapToObj(id -> new ViewDelta(id, 1, 0, new byte[1]))
+                .toList();
+        return new CompletedTimestamp(
+                timestamp, timestamp - 1, 1, 1, checksum, new ViewSet(viewIds), deltas, List.of());
+    }
+}
