@@ -36,7 +36,7 @@ public final class CombineOperator extends StreamOperator {
 
     private final RowAccumulator sums;
     private final GeneratedLoop<CombineLoop> generated;
-    /** Whether every output column is an input column. */
+    /** Whether every output column is an input column and no measure is dropped, which could leave a row of zeros. */
     private final boolean isProjection;
 
     private boolean isHashed;
@@ -61,6 +61,7 @@ public final class CombineOperator extends StreamOperator {
         generated = new GeneratedLoop<>(
                 context, constants -> CombineLoop.compile(combine, expressions, context.getInput(0), constants));
         isProjection = expressions.size() == keyCount
+                && measures.size() >= context.getInput(0).measureTypes().size()
                 && expressions.stream().allMatch(Expression.ColumnReference.class::isInstance);
         sums = context.createAccumulator(keyCount, measures.size());
     }
