@@ -158,12 +158,15 @@ public final class PostgresServer implements AutoCloseable {
                     .redirectErrorStream(true)
                     .start();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            if (process.onExit().join().exitValue() != 0) {
+            if (process.waitFor() != 0) {
                 throw new IllegalStateException("command=%s failed: %s".formatted(command, output));
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(
                     "command=%s cannot run; is PostgreSQL 15 installed?".formatted(command), exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("command=%s was interrupted".formatted(command), exception);
         }
     }
 

@@ -110,6 +110,10 @@ final class Aggregates {
         if (!isNumber(value.type()) && value.type().kind() != TypeKind.INTERVAL) {
             throw createUndefinedFunction();
         }
+        if (call.distinct() && value.type().kind() == TypeKind.INTERVAL) {
+            // Normalization keeps a numeric's value, but turns an interval's months into days.
+            throw SqlErrors.createUnsupported(call.name() + "(DISTINCT interval)");
+        }
         Expression addend = widenReal(value);
         return primitives.create(AggregateFunction.SUM, List.of(applyFilter(addend)), Calls.getSumType(addend.type()));
     }

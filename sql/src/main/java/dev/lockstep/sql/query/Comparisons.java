@@ -7,6 +7,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.Coalesce;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Or;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
@@ -15,8 +16,10 @@ import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.decorrelation.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Applies binary operators to rows, field by field. A scalar is a row with one field. */
@@ -40,6 +43,23 @@ final class Comparisons {
     /** Applies an operator that must yield a boolean, as under ANY and ALL. */
     static Expression applyPredicate(String symbol, List<Expression> left, List<Expression> right) {
         return Coercions.coerceToBoolean(applyOperator(symbol, left, right), "ANY or ALL");
+    }
+
+    /** As in PostgreSQL, several constants in the list of an IN take their common type with the operand. */
+    static List<List<Expression>> unifyConstants(List<Expression> operand, List<List<Expression>> elements) {
+        Predicate<List<Expression>> isConstant = element ->
+                element.size() == 1 && !Expressions.containsNode(element.getFirst(), ColumnReference.class::isInstance);
+        List<Expression> constants =
+                elements.stream().filter(isConstant).map(List::getFirst).toList();
+        if (operand.size() > 1 || constants.size() < 2) {
+            return elements;
+        }
+        List<List<Expression>> unified = Coercions.unify(Plans.concatenate(operand, constants), "IN").stream()
+                .skip(1)
+                .map(List::of)
+                .toList();
+        return Plans.concatenate(
+                unified, elements.stream().filter(isConstant.negate()).toList());
     }
 
     /** Returns IS NOT DISTINCT FROM. */

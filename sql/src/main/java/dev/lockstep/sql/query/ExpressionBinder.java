@@ -146,8 +146,10 @@ final class ExpressionBinder {
 
     private Expression bindQuantifiedList(QuantifiedList list) {
         List<Expression> operand = bindFields(list.operand());
-        List<Expression> comparisons = list.elements().stream()
-                .map(element -> Comparisons.applyPredicate(list.symbol(), operand, bindFields(element)))
+        List<List<Expression>> elements =
+                list.elements().stream().map(this::bindFields).toList();
+        List<Expression> comparisons = Comparisons.unifyConstants(operand, elements).stream()
+                .map(element -> Comparisons.applyPredicate(list.symbol(), operand, element))
                 .toList();
         return SqlLimits.checkExpressionSize(list.isAll() ? Expressions.and(comparisons) : Expressions.or(comparisons));
     }

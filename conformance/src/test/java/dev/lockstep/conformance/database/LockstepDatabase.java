@@ -1,0 +1,110 @@
+package dev.lockstep.conformance.database;
+
+import dev.lockstep.conformance.database.QueryResult.Failed;
+import dev.lockstep.conformance.database.QueryResult.Succeeded;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.LocalEngine;
+import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.query.EmbeddedBackend;
+import dev.lockstep.query.RowCursor;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.StatementResult;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A session on an embedded engine with several shards. */
+public final class LockstepDatabase implements SqlDatabase {
+    private static final Instant START_TIME = Instant.parse("2024-06-01T12:00:00Z");
+
+    private final FeedChecker feedChecker = new FeedChecker();
+    private final EmbeddedBackend backend;
+    private final SqlSession session;
+
+    public LockstepDatabase(int shardCount) {
+        backend = new EmbeddedBackend(new LocalEngine(shardCount, false), START_TIME.toEpochMilli());
+        backend.setOutputListener(feedChecker::recordStep);
+        session = backend.openSession();
+    }
+
+    /** Returns the latest timestamp as an instant, which is the value of {@code now()}. */
+    public Instant getTime() {
+        return Instant.ofEpochMilli(backend.getTimestamp());
+    }
+
+    public void advanceTime(long millis) {
+        backend.advanceTime(millis);
+    }
+
+    /** Reads a view, which fails unless its published deltas lead from the previous read to this one. */
+    QueryResult readView(String name) {
+        QueryResult result = query("SELECT * FROM " + name);
+        if (result instanceof Succeeded contents
+                && !feedChecker.matchesDeltas(backend.getCachedCatalog().getMaterializedView(name), contents)) {
+            return new Failed("XX000", "the published deltas do not add up to " + contents);
+        }
+        return result;
+    }
+
+    @Override
+    public void execute(String script) {
+        session.executeScript(script, _ -> {});
+    }
+
+    /** Only a categorized error is a result; an internal one throws. */
+    @Override
+    public QueryResult query(String sql) {
+        List<QueryResult> results = new ArrayList<>();
+        try {
+            session.executeScript(sql, rows -> results.add(readRows(rows)));
+            return results.getLast();
+        } catch (LockstepException exception) {
+            return toFailure(exception);
+        }
+    }
+
+    /** Returns a refusal or runtime error as a result, and throws any other failure again. */
+    public static Failed toFailure(LockstepException exception) {
+        if (exception.getCode().getCategory() != ErrorCode.Category.INPUT) {
+            throw exception;
+        }
+        return new Failed(exception.getCode().getSqlState(), exception.getMessage());
+    }
+
+    private static Succeeded readRows(StatementResult.Rows result) {
+        List<Column> columns = result.columns();
+        RowCursor cursor = result.cursor();
+        List<List<String>> rows = new ArrayList<>();
+        for (Batch batch = cursor.fetchBatch(); batch != null; batch = cursor.fetchBatch()) {
+            for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
+                rows.add(formatRow(batch, rowIndex, columns, cursor.getPool()));
+            }
+        }
+        return new Succeeded(
+                columns.stream().map(Column::name).toList(),
+                columns.stream().map(column -> column.type().kind()).toList(),
+                rows);
+    }
+
+    static List<String> formatRow(Batch batch, int rowIndex, List<Column> columns, ValuePool pool) {
+        List<String> row = new ArrayList<>();
+        for (int column = 0; column < columns.size(); column++) {
+            long word = batch.getWord(column, rowIndex);
+            row.add(
+                    word == Words.NULL
+                            ? null
+                            : TextOutput.format(word, columns.get(column).type(), pool));
+        }
+        return row;
+    }
+
+    @Override
+    public void close() {
+        backend.close();
+    }
+}

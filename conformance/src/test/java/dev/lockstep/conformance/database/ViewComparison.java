@@ -1,0 +1,159 @@
+package dev.lockstep.conformance.database;
+
+import dev.lockstep.conformance.database.QueryResult.Failed;
+import dev.lockstep.conformance.database.QueryResult.Succeeded;
+import dev.lockstep.core.LockstepException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Applies the same statements to Lockstep and to PostgreSQL, and compares Lockstep's maintained views with PostgreSQL's
+ * from-scratch evaluation of their queries.
+ */
+public final class ViewComparison implements AutoCloseable {
+    /** A query whose results differed. */
+    public record Mismatch(String query, String description) {
+        @Override
+        public String toString() {
+            return query + "\n    " + description + "\n";
+        }
+    }
+
+    private final PostgresDatabase postgres = new PostgresDatabase();
+    private final LockstepDatabase lockstep;
+    private final Map<String, String> queriesByViewName = new LinkedHashMap<>();
+    private final Map<String, Mismatch> mismatchesByQuery = new LinkedHashMap<>();
+    private final Set<String> nonemptyQueries = new HashSet<>();
+
+    public ViewComparison(int shardCount) {
+        lockstep = new LockstepDatabase(shardCount);
+    }
+
+    public SqlDatabase getPostgres() {
+        return postgres;
+    }
+
+    public LockstepDatabase getLockstep() {
+        return lockstep;
+    }
+
+    /** Returns the first mismatch of each query so far. */
+    public List<Mismatch> getMismatches() {
+        return List.copyOf(mismatchesByQuery.values());
+    }
+
+    /** Returns how many queries had rows in at least one comparison. */
+    public int getNonemptyQueryCount() {
+        return nonemptyQueries.size();
+    }
+
+    /** Runs statements as one transaction in both databases. */
+    public void execute(String script) {
+        postgres.execute(script);
+        lockstep.execute(script);
+    }
+
+    /** Creates views in one transaction. They are materialized in Lockstep and plain in PostgreSQL. */
+    public void createViews(Map<String, String> queriesByName) {
+        postgres.execute(formatDefinitions("VIEW", queriesByName));
+        lockstep.execute(formatDefinitions("MATERIALIZED VIEW", queriesByName));
+        queriesByViewName.putAll(queriesByName);
+    }
+
+    private static String formatDefinitions(String kind, Map<String, String> queriesByName) {
+        return queriesByName.entrySet().stream()
+                .map(view -> "CREATE %s %s AS %s;\n".formatted(kind, view.getKey(), view.getValue()))
+                .collect(Collectors.joining());
+    }
+
+    /**
+     * Creates a view in Lockstep only, with numbered columns so that the query may repeat a column name.
+     *
+     * @return the refusal, if Lockstep does not accept the query
+     */
+    public Optional<Failed> tryCreateView(String query) {
+        int columnCount = postgres.countColumns(query);
+        String name = "maintained_" + queriesByViewName.size();
+        String columnNames =
+                IntStream.range(0, columnCount).mapToObj(index -> "c" + index).collect(Collectors.joining(", "));
+        try {
+            lockstep.execute("CREATE MATERIALIZED VIEW %s (%s) AS %s".formatted(name, columnNames, query));
+        } catch (LockstepException exception) {
+            return Optional.of(LockstepDatabase.toFailure(exception));
+        }
+        queriesByViewName.put(name, query);
+        return Optional.empty();
+    }
+
+    /** Creates a view as {@link #tryCreateView} does; a refusal is a mismatch. */
+    public void createView(String query) {
+        tryCreateView(query)
+                .ifPresent(refusal -> mismatchesByQuery.put(query, new Mismatch(query, "refused: " + refusal)));
+    }
+
+    /** Inserts rows of values in text format into both databases. */
+    public void insertRows(String tableName, List<List<String>> rows) {
+        execute(rows.stream()
+                .map(row -> row.stream()
+                        .map(value -> value == null ? "NULL" : "'" + value.replace("'", "''") + "'")
+                        .collect(Collectors.joining(", ", "(", ")")))
+                .collect(Collectors.joining(", ", "INSERT INTO " + tableName + " VALUES ", "")));
+    }
+
+    /** Drops a view of {@link #createViews} that no other view reads. */
+    public void dropView(String name) {
+        postgres.execute("DROP VIEW " + name);
+        lockstep.execute("DROP MATERIALIZED VIEW " + name);
+        queriesByViewName.remove(name);
+    }
+
+    /** Compares the contents of every view. */
+    public void compareViews(String stepName) {
+        postgres.setTime(lockstep.getTime());
+        queriesByViewName.forEach((name, query) ->
+                compareResults(query, postgres.query(query), lockstep.readView(name), name + " " + stepName));
+    }
+
+    /** Runs every view's query as an ad hoc SELECT. */
+    public void compareAdHocQueries() {
+        postgres.setTime(lockstep.getTime());
+        queriesByViewName.values().forEach(this::compareAdHocQuery);
+    }
+
+    /** Compares the column names and rows of an ad hoc SELECT. */
+    private void compareAdHocQuery(String query) {
+        QueryResult expected = postgres.query(query);
+        QueryResult actual = lockstep.query(query);
+        compareResults(query, expected, actual, "ad hoc");
+        if (expected instanceof Succeeded expectedRows
+                && actual instanceof Succeeded actualRows
+                && !expectedRows.names().equals(actualRows.names())) {
+            mismatchesByQuery.putIfAbsent(
+                    query,
+                    new Mismatch(
+                            query, "expected names %s, actual %s".formatted(expectedRows.names(), actualRows.names())));
+        }
+    }
+
+    private void compareResults(String query, QueryResult expected, QueryResult actual, String stepName) {
+        if (expected instanceof Succeeded succeeded && !succeeded.rows().isEmpty()) {
+            nonemptyQueries.add(query);
+        }
+        ResultComparator.findDifference(expected, actual)
+                .ifPresent(difference ->
+                        mismatchesByQuery.putIfAbsent(query, new Mismatch(query, stepName + ": " + difference)));
+    }
+
+    @Override
+    public void close() {
+        try (postgres) {
+            lockstep.close();
+        }
+    }
+}
