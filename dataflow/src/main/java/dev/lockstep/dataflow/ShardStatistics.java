@@ -33,10 +33,11 @@ public record ShardStatistics(
             String stateName, long rowCount, long sizeBytes, long inputRowCount, long selfNanos) {
         static OperatorStatistics collect(StreamOperator operator) {
             List<RowTable> tables = operator.getContext().getTables();
+            List<DeltaTable> deltaTables = operator.getContext().getDeltaTables();
             return new OperatorStatistics(
                     operator.getContext().getStateName(),
-                    tables.stream().mapToLong(RowTable::getRowCount).sum(),
-                    tables.stream().mapToLong(RowTable::getSizeBytes).sum(),
+                    tables.stream().mapToLong(RowTable::getRowCount).sum() + deltaTables.stream().mapToLong(DeltaTable::getRowCount).sum(),
+                    tables.stream().mapToLong(RowTable::getSizeBytes).sum() + deltaTables.stream().mapToLong(DeltaTable::getSizeBytes).sum(),
                     operator.getInputRowCount(),
                     operator.getSelfNanos());
         }

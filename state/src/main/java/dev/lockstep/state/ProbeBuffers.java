@@ -16,6 +16,16 @@ final class ProbeBuffers {
     /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
     long prefetchChecksum;
 
+    private long[] bucketWords = new long[0];
+
+    /** Returns an array of at least {@code wordCount} words for a {@link DeltaTable} to rewrite a bucket in. */
+    long[] getBucketWords(int wordCount) {
+        if (bucketWords.length < wordCount) {
+            bucketWords = new long[wordCount + wordCount / 2];
+        }
+        return bucketWords;
+    }
+
     /**
      * Loads the word at {@code offset} from each of the first {@code count} addresses. Java has no prefetch
      * instruction, so the number of misses in flight is the number of iterations that fit the processor's reorder

@@ -83,6 +83,15 @@ final class RowStorage {
         return row;
     }
 
+    /** Like {@link #allocateRow}, for a row that the caller overwrites. */
+    int allocateUninitializedRow() {
+        if (freeRows.isEmpty()) {
+            return allocateRow();
+        }
+        liveRows.add(freeRows.topInt());
+        return freeRows.popInt();
+    }
+
     void freeRow(int row) {
         liveRows.remove(row);
         freeRows.add(row);

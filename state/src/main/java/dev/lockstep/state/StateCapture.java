@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.NavigableSet;
 
 /** All of a store's state at one timestamp, readable while later steps run, until it is closed. */
-public record StateCapture(long timestamp, List<TableCapture> tables, List<LogCapture> logs, StateStore.Pin pin)
+public record StateCapture(long timestamp, List<RowCapture> tables, List<LogCapture> logs, StateStore.Pin pin)
         implements AutoCloseable {
     /**
      * A chunk log, to be read at the capture's timestamp.
@@ -15,7 +15,7 @@ public record StateCapture(long timestamp, List<TableCapture> tables, List<LogCa
 
     @Override
     public void close() {
-        tables.forEach(TableCapture::close);
+        tables.forEach(RowCapture::close);
         pin.close();
     }
 }

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All durable state of one shard: named {@link RowTable}s and {@link ChunkLog}s. Names must be the same on every shard
+ * All durable state of one shard: named {@link RowTable}s, {@link DeltaTable}s and {@link ChunkLog}s. Names must be the same on every shard
  * and replica, and a name is never reused for other content while its table exists. One thread owns a store, and calls
  * {@link #beginStep} before the writes of each timestamp. Reads at earlier timestamps and checkpoints run between steps.
  */
@@ -32,6 +32,7 @@ public final class StateStore implements AutoCloseable {
     private final Cleaner.Cleanable cleanable;
     private final ProbeBuffers probeBuffers = new ProbeBuffers();
     private final Map<String, RowTable> tables = new LinkedHashMap<>();
+    private final Map<String, DeltaTable> deltaTables = new LinkedHashMap<>();
     private final Map<String, ChunkLog> logs = new LinkedHashMap<>();
     private final List<RowTable> versionedTables = new ArrayList<>();
     private final List<DeferredFree> deferredFrees = new ArrayList<>();
@@ -145,6 +146,21 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
+    /** Returns the delta table with this name, creating it if needed. Its layout must have a group width. */
+    public DeltaTable openDeltaTable(String name, TableLayout layout) {
+        DeltaTable table = deltaTables.computeIfAbsent(name, _ -> new DeltaTable(this, name, layout));
+        checkArgument(table.getLayout().equals(layout), "table=%s has layout=%s, not %s", name, table.getLayout(), layout);
+        return table;
+    }
+
+    /** Removes a delta table if it exists; later steps free it. */
+    public void dropDeltaTable(String name) {
+        DeltaTable table = deltaTables.remove(name);
+        if (table != null) {
+            deferredFrees.add(new DeferredFree(Long.MIN_VALUE, table::freeSlice));
+        }
+    }
+
     /** Returns the chunk log with this name, creating it if needed. The name of a dropped log is not reused. */
     public ChunkLog openLog(String name) {
         return logs.computeIfAbsent(name, _ -> new ChunkLog(this, name));
@@ -164,6 +180,7 @@ public final class StateStore implements AutoCloseable {
     /** Returns the native memory of all tables and logs. */
     public long getSizeBytes() {
         return tables.values().stream().mapToLong(RowTable::getSizeBytes).sum()
+                + deltaTables.values().stream().mapToLong(DeltaTable::getSizeBytes).sum()
                 + logs.values().stream().mapToLong(ChunkLog::getSizeBytes).sum();
     }
 
@@ -178,18 +195,20 @@ public final class StateStore implements AutoCloseable {
      */
     public void markCheckpoint() {
         tables.values().forEach(table -> table.getTracker().mark());
+        deltaTables.values().forEach(DeltaTable::mark);
         logs.values().forEach(ChunkLog::mark);
         markTimestamp = timestamp;
     }
 
     /** Marks a checkpoint, and returns the changes since the previous mark, or all rows if {@code isFull}. */
     public StateCapture beginCapture(boolean isFull) {
-        List<TableCapture> tableCaptures = new ArrayList<>();
+        List<RowCapture> tableCaptures = new ArrayList<>();
         for (RowTable table : tables.values()) {
             // Local rows are merged by addition when they are restored, which an increment cannot express.
             boolean isLocal = table.getLayout().partitioning().equals(Partitioning.LOCAL);
             tableCaptures.add(table.getTracker().beginCapture(table, isFull || isLocal));
         }
+        deltaTables.values().forEach(table -> tableCaptures.add(table.beginCapture(isFull)));
         List<StateCapture.LogCapture> logCaptures = new ArrayList<>();
         for (ChunkLog log : logs.values()) {
             logCaptures.add(new StateCapture.LogCapture(log, log.getSequenceLimit(), log.mark()));
@@ -203,6 +222,8 @@ public final class StateStore implements AutoCloseable {
     public void close() {
         tables.values().forEach(RowTable::freeMemory);
         tables.clear();
+        deltaTables.values().forEach(DeltaTable::freeMemory);
+        deltaTables.clear();
         versionedTables.clear();
         logs.values().forEach(ChunkLog::free);
         logs.clear();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One table's changes between two checkpoint marks, or all of its rows at the later mark, read block by block while the
  * table keeps changing. A row that is about to change is copied first.
  */
-public final class TableCapture {
+public final class TableCapture implements RowCapture {
     private static final int MAX_BLOCK_WORD_COUNT = 1 << 14;
     private static final int MAX_BLOCK_HANDLE_BYTES = 1 << 19;
 
@@ -48,25 +48,32 @@ public final class TableCapture {
         this.keyBuffer = new BlockBuffer(table.getLayout().keyWidth(), true);
     }
 
+    @Override
     public String getName() {
         return table.getName();
     }
 
+    @Override
     public TableLayout getLayout() {
         return table.getLayout();
     }
 
-    /** Returns whether the blocks hold all rows, so that earlier checkpoints of the table are obsolete. */
+    @Override
+    public boolean isDeltaTable() {
+        return false;
+    }
+
+    @Override
     public boolean isFull() {
         return isFull;
     }
 
-    /** Returns the table's row count at the mark. */
+    @Override
     public int getTableRowCount() {
         return tableRowCount;
     }
 
-    /** Returns the next block, or null after the last. */
+    @Override
     public @Nullable Block readBlock() {
         while (keyBuffer.blocks.isEmpty() && removedKeyOffset < removedKeys.size()) {
             copyRemovedKey();
@@ -81,7 +88,7 @@ public final class TableCapture {
         return rowBuffer.takeBlock();
     }
 
-    /** Abandons what was not read, and releases its handles. */
+    @Override
     public void close() {
         table.getTracker().endCapture(this);
         nextRow = -1;

@@ -90,8 +90,8 @@ public abstract class AccumulatorLoops {
     private static AccumulatorLoops compileLoops(int keyCount, int width) {
         String source = TEMPLATE.replace("$loadKeyColumns", repeat("long[] column# = columns[#];", 0, keyCount))
                 .replace("$loadMeasureColumns", repeat("long[] column# = columns[#];", keyCount, width))
-                .replace("$hashColumns", formatHashTerms("column%s[row]", keyCount))
-                .replace("$hashEntry", formatHashTerms("entries[offset + %s]", keyCount))
+                .replace("$hashColumns", SourceTemplates.formatHashTerms("column%s[row]", keyCount))
+                .replace("$hashEntry", SourceTemplates.formatHashTerms("entries[offset + %s]", keyCount))
                 .replace("$compareKeys", repeat(" | (entries[offset + #] ^ column#[row])", 0, keyCount))
                 .replace(
                         "$addMeasures",
@@ -104,16 +104,6 @@ public abstract class AccumulatorLoops {
                 .replace("$orMeasures", repeat(" | entries[offset + #]", keyCount, width))
                 .replace("$width", Integer.toString(width));
         return ClassCompiler.createInstance(AccumulatorLoops.class, SourceTemplates.qualifyNames(source));
-    }
-
-    /** Each word has its own odd multiplier, so the products do not depend on each other. */
-    private static String formatHashTerms(String wordFormat, int keyCount) {
-        return IntStream.range(0, keyCount)
-                .mapToObj(column -> " + %s * %s"
-                        .formatted(
-                                wordFormat.formatted(column),
-                                JavaSource.formatConstant(Hashing.combine(Hashing.SEED, column) | 1)))
-                .collect(Collectors.joining());
     }
 
     public abstract void hashRows(long[][] columns, int count, int[] hashes);

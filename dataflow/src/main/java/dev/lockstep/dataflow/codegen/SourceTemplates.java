@@ -22,6 +22,14 @@ final class SourceTemplates {
                 .collect(Collectors.joining());
     }
 
+    /** Returns the terms of a key's hash. Each word has its own odd multiplier, so the products are independent. */
+    static String formatHashTerms(String wordFormat, int keyCount) {
+        return IntStream.range(0, keyCount)
+                .mapToObj(column -> " + %s * %s".formatted(
+                        wordFormat.formatted(column), JavaSource.formatConstant(Hashing.combine(Hashing.SEED, column) | 1)))
+                .collect(Collectors.joining());
+    }
+
     /** Qualifies the names of the classes that generated code uses, since a class body has no imports. */
     static String qualifyNames(String source) {
         String qualified = source;

@@ -35,11 +35,6 @@ abstract class JoinOperator extends StreamOperator {
     private final int[] outputColumns;
     private final long[] nulls = new long[Scratch.CHUNK_ROWS];
 
-    /** Receives pairs of a stored row and the index of a row in the probing chunk. */
-    interface PairConsumer {
-        void accept(int[] storedRows, int[] probeIndexes, int count);
-    }
-
     JoinOperator(OperatorContext context, Operator.Join join) {
         super(context);
         kind = join.kind();
@@ -124,43 +119,6 @@ abstract class JoinOperator extends StreamOperator {
     final void emitPairs(Batch pairs, int[] selection, int count) {
         if (count > 0) {
             emit(scratch.selectRows(Batches.projectColumns(pairs, outputColumns), selection, count));
-        }
-    }
-
-    /**
-     * Passes every pair of a stored row and a row of {@code probes} with equal keys to {@code consumer}, in chunks.
-     * Consecutive probes with one key are paired with each stored row in turn, so that an update yields updates.
-     */
-    final void forEachPair(Arrangement stored, Batch probes, int[] probeKeys, PairConsumer consumer) {
-        RowTable table = stored.getTable();
-        if (table.getRowCount() == 0) {
-            return;
-        }
-        int probeCount = probes.getRowCount();
-        int[] firstRows = scratch.allocateIndexes();
-        int[] storedRows = scratch.allocateIndexes();
-        int[] probeIndexes = scratch.allocateIndexes();
-        table.findGroups(Batches.projectColumns(probes, probeKeys).getColumns(), probeCount, firstRows);
-        long mark = scratch.getMark();
-        int count = 0;
-        for (int from = 0, to = 0; from < probeCount; from = to) {
-            while (to < probeCount && firstRows[to] == firstRows[from]) {
-                to++;
-            }
-            for (int row = firstRows[from]; row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
-                if (count + to - from > Scratch.CHUNK_ROWS) {
-                    consumer.accept(storedRows, probeIndexes, count);
-                    scratch.release(mark);
-                    count = 0;
-                }
-                for (int probe = from; probe < to; probe++, count++) {
-                    storedRows[count] = row;
-                    probeIndexes[count] = probe;
-                }
-            }
-        }
-        if (count > 0) {
-            consumer.accept(storedRows, probeIndexes, count);
         }
     }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * own table keeps it by consolidating the right input and applying it last.
  */
 public final class LookupJoin extends JoinOperator {
-    private final Arrangement left;
+    private final StoredSide left;
     /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
     private final @Nullable RowAccumulator leftDelta;
 
@@ -49,8 +49,11 @@ public final class LookupJoin extends JoinOperator {
             int[] rightTableColumns,
             @Nullable OwnRight ownRight) {
         super(context, join);
-        this.left = new Arrangement(context, "left", context.getInputShape(0), leftKeys, false);
-        this.leftDelta = context.getInputShape(0).uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
+        StreamShape shape = context.getInputShape(0);
+        this.left = shape.uniqueKey() == null
+                ? new AppendedSide(context, "left", shape, leftKeys)
+                : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
+        this.leftDelta = shape.uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
         this.right = right;
         this.rightTableColumns = rightTableColumns;
         this.ownRight = ownRight;
@@ -147,8 +150,8 @@ public final class LookupJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
-        forEachPair(left, rows, rightKeys, (leftRows, rightIndexes, count) -> {
-            Batch leftChunk = left.readRows(leftRows, count);
+        left.forEachPair(Batches.projectColumns(rows, rightKeys), (leftChunk, _, rightIndexes) -> {
+            int count = leftChunk.getRowCount();
             Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);
             long[] factors = rightChunk.getWeights();
             Batch pairs = createPairs(multiplyRows(leftChunk, factors), rightChunk.getColumns());

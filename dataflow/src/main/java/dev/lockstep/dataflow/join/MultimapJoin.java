@@ -67,9 +67,8 @@ public final class MultimapJoin extends JoinOperator {
         long[] matchWeights = scratch.allocateColumn();
         Arrays.fill(matchWeights, 0, rows.getRowCount(), 0);
         if (emitsPairs() || hasResidual()) {
-            forEachPair(right, rows, leftKeys, (rightRows, leftIndexes, count) -> {
-                Batch rightChunk = right.readRows(rightRows, count);
-                Batch leftChunk = scratch.gatherRows(rows, leftIndexes, 0, count);
+            forEachPair(right, rows, leftKeys, (rightChunk, _, leftIndexes) -> {
+                Batch leftChunk = scratch.gatherRows(rows, leftIndexes, 0, rightChunk.getRowCount());
                 joinPairs(leftChunk, rightChunk)
                         .forEach(index -> matchWeights[leftIndexes[index]] += rightChunk.getWeight(index));
             });
@@ -90,9 +89,9 @@ public final class MultimapJoin extends JoinOperator {
 
     private void joinRightChunk(Batch rows) {
         if (emitsPairs() || hasResidual()) {
-            forEachPair(left, rows, rightKeys, (leftRows, rightIndexes, count) -> {
-                Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);
-                Batch leftChunk = left.readRows(leftRows, count);
+            forEachPair(left, rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
+                Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, leftChunk.getRowCount());
+                
                 IntList matches = joinPairs(leftChunk, rightChunk);
                 if (countsMatches) {
                     updateMatchWeights(leftChunk, leftRows, rightChunk.getWeights(), matches);
@@ -158,18 +157,23 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void emitChangedGroups(Batch keys) {
-        forEachPair(left, keys, Batches.listRange(0, rightKeys.length), (leftRows, keyIndexes, count) -> {
+        forEachPair(left, keys, Batches.listRange(0, rightKeys.length), (leftChunk, _, keyIndexes) -> {
+            int count = leftChunk.getRowCount();
             long[] factors = scratch.allocateColumn();
             for (int index = 0; index < count; index++) {
                 factors[index] = getOutputWeight(keys.getWeight(keyIndexes[index]));
             }
-            emitPairs(padRows(multiplyRows(left.readRows(leftRows, count), factors)), selectAll(count), count);
+            emitPairs(padRows(multiplyRows(leftChunk, factors)), selectAll(count), count);
         });
     }
 
     /** Returns the weight of an unpaired left row that gains its first match (1) or loses its last (-1). */
     private long getOutputWeight(long matchChange) {
         return kind == JoinKind.SEMI ? matchChange : -matchChange;
+    }
+
+    private void forEachPair(Arrangement stored, Batch probes, int[] probeKeys, StoredSide.PairConsumer consumer) {
+        new IndexedSide(stored, scratch).forEachPair(Batches.projectColumns(probes, probeKeys), consumer);
     }
 
     private void markNonemptyGroups(Batch rows, int[] keys, long[] marks) {

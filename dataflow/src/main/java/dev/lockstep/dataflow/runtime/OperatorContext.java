@@ -22,6 +22,7 @@ public final class OperatorContext {
     private final String stateName;
     private final long owner;
     private final List<RowTable> tables = new ArrayList<>();
+    private final List<DeltaTable> deltaTables = new ArrayList<>();
     private final List<Runnable> cleanups = new ArrayList<>();
     private boolean isDropped;
 
@@ -79,6 +80,15 @@ public final class OperatorContext {
         return table;
     }
 
+    public DeltaTable openDeltaTable(String role, TableLayout layout) {
+        deltaTables.add(shard.store().openDeltaTable(stateName + "/" + role, layout));
+        return deltaTables.getLast();
+    }
+
+    public List<DeltaTable> getDeltaTables() {
+        return deltaTables;
+    }
+
     public List<RowTable> getTables() {
         return tables;
     }
@@ -117,6 +127,8 @@ public final class OperatorContext {
     public void dropState() {
         tables.forEach(table -> shard.store().dropTable(table.getName()));
         tables.clear();
+        deltaTables.forEach(table -> shard.store().dropDeltaTable(table.getName()));
+        deltaTables.clear();
         isDropped = true;
     }
 

@@ -50,7 +50,7 @@ public record StreamShape(
     }
 
     /** Returns {@code leadingColumns} followed by the other value columns. */
-    int[] extendToAllColumns(int[] leadingColumns) {
+    public int[] extendToAllColumns(int[] leadingColumns) {
         IntStream others = IntStream.range(0, valueCount).filter(column -> !Ints.contains(leadingColumns, column));
         return Ints.concat(leadingColumns, others.toArray());
     }

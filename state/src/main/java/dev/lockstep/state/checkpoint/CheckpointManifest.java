@@ -46,15 +46,15 @@ public record CheckpointManifest(
     }
 
     /** A row table, whose blocks in parts older than {@code fullTimestamp} are obsolete. */
-    public record Table(String name, TableLayout layout, long fullTimestamp, int rowCount) {
+    public record Table(String name, TableLayout layout, boolean isDeltaTable, long fullTimestamp, int rowCount) {
         private void writeTo(ByteWriter writer) {
             layout.writeTo(writer.writeString(name));
-            writer.writeVarint(fullTimestamp).writeVarint(rowCount);
+            writer.writeBoolean(isDeltaTable).writeVarint(fullTimestamp).writeVarint(rowCount);
         }
 
         private static Table readFrom(ByteReader reader) {
             return new Table(
-                    reader.readString(), TableLayout.readFrom(reader), reader.readVarint(), reader.readVarintAsInt());
+                    reader.readString(), TableLayout.readFrom(reader), reader.readBoolean(), reader.readVarint(), reader.readVarintAsInt());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.state.RowCapture;
 import dev.lockstep.state.StateCapture;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.StateStore;
@@ -121,7 +122,7 @@ public final class CheckpointWriter implements AutoCloseable {
     private void writeRowBlocks() {
         for (int writtenBytes = 0;
                 writtenBytes < SLICE_BYTES && tableIndex < capture.tables().size(); ) {
-            TableCapture table = capture.tables().get(tableIndex);
+            RowCapture table = capture.tables().get(tableIndex);
             TableCapture.Block block = table.readBlock();
             if (block == null) {
                 table.close();
@@ -140,11 +141,11 @@ public final class CheckpointWriter implements AutoCloseable {
         }
     }
 
-    private CheckpointManifest.Table describeTable(TableCapture table) {
+    private CheckpointManifest.Table describeTable(RowCapture table) {
         long fullTimestamp =
                 table.isFull() ? capture.timestamp() : baseFullTimestamps.getOrDefault(table.getName(), 0L);
         return new CheckpointManifest.Table(
-                table.getName(), table.getLayout(), fullTimestamp, table.getTableRowCount());
+                table.getName(), table.getLayout(), table.isDeltaTable(), fullTimestamp, table.getTableRowCount());
     }
 
     /** Bounds a restore to {@link #MAX_CHAIN_LENGTH} checkpoints and about twice the bytes of a full one. */

@@ -5,6 +5,7 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
@@ -12,6 +13,7 @@ import dev.lockstep.state.TableLayout;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Applies the row parts of one source shard to the tables of one target shard. */
 final class RowLoader {
@@ -22,21 +24,21 @@ final class RowLoader {
     private final Map<String, Target> targets = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
 
-    private record Target(RowTable table, long fullTimestamp) {}
+    private record Target(BiConsumer<ByteReader, Boolean> blockLoader, long fullTimestamp) {}
 
     RowLoader(StateStore store, ShardRange range, CheckpointManifest source, boolean isFirstSource) {
         this.pool = store.getPool();
         this.range = range;
         this.isRescaled = !source.range().equals(range);
         for (CheckpointManifest.Table entry : source.tables()) {
-            RowTable table = store.openTable(entry.name(), entry.layout());
+            BiConsumer<ByteReader, Boolean> blockLoader = openTable(store, entry);
             boolean isLoaded = switch (entry.layout().partitioning().kind()) {
                 case HASHED -> true;
                 case REPLICATED -> isFirstSource;
                 case LOCAL -> range.contains(source.range().scatter(0));
             };
             if (isLoaded) {
-                targets.put(entry.name(), new Target(table, entry.fullTimestamp()));
+                targets.put(entry.name(), new Target(blockLoader, entry.fullTimestamp()));
             }
         }
     }
@@ -47,19 +49,34 @@ final class RowLoader {
             boolean isRemoval = reader.readBoolean();
             ByteReader block = reader.readSlice(reader.readVarintAsInt());
             if (target != null && partTimestamp >= target.fullTimestamp()) {
-                loadBlock(block, target.table(), isRemoval);
+                target.blockLoader().accept(block, isRemoval);
             }
         }
     }
 
-    private void loadBlock(ByteReader block, RowTable table, boolean isRemoval) {
-        TableLayout layout = table.getLayout();
+    private BiConsumer<ByteReader, Boolean> openTable(StateStore store, CheckpointManifest.Table entry) {
+        if (!entry.isDeltaTable()) {
+            RowTable table = store.openTable(entry.name(), entry.layout());
+            return (block, isRemoval) -> loadRows(decodeBlock(block, entry.layout(), isRemoval), table, isRemoval);
+        }
+        DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
+        return (block, isRemoval) -> {
+            Batch batch = decodeBlock(block, entry.layout(), isRemoval);
+            table.appendRows(batch.getColumns(), batch.getRowCount());
+        };
+    }
+
+    private Batch decodeBlock(ByteReader block, TableLayout layout, boolean isRemoval) {
         Batch batch = batchByWidth.computeIfAbsent(isRemoval ? layout.keyWidth() : layout.getWidth(), Batch::new);
         batch.clear();
         codec.decodeBatch(block, batch, pool);
         if (isRescaled && layout.partitioning().kind() == Partitioning.Kind.HASHED) {
             keepOwnRows(batch, layout.partitioning());
         }
+        return batch;
+    }
+
+    private static void loadRows(Batch batch, RowTable table, boolean isRemoval) {
         int[] rows = new int[batch.getRowCount()];
         if (isRemoval) {
             table.findAll(batch.getColumns(), rows.length, rows);

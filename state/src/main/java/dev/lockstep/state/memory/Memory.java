@@ -50,6 +50,14 @@ public final class Memory {
         MemorySegment.copy(ADDRESS_SPACE, sourceAddress, ADDRESS_SPACE, targetAddress, sizeBytes);
     }
 
+    public static void getWords(long address, long[] target, int offset, int wordCount) {
+        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_LONG, address, target, offset, wordCount);
+    }
+
+    public static void putWords(long address, long[] source, int offset, int wordCount) {
+        MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_LONG, address, wordCount);
+    }
+
     public static void putBytes(long address, byte[] source) {
         MemorySegment.copy(source, 0, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, source.length);
     }

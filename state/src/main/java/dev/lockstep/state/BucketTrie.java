@@ -1,0 +1,89 @@
+package dev.lockstep.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Maps a row's 64-bit path to its {@link Bucket}. The path is the hash of the group key and then the hash of the whole key,
+ * so one group's rows share a subtree, which splits like any other once the group is large. A directory on the top bits
+ * replaces the descent for all but those subtrees.
+ */
+final class BucketTrie {
+    /** The directory entry of a prefix that has several leaves. */
+    static final int DEEPER = -1;
+
+    static final int GROUP_HASH_BITS = 32;
+    private static final int MAX_DIRECTORY_BITS = 26;
+
+    private final Bucket root = new Bucket(0, 0, 0);
+    private final List<Bucket> leaves = new ArrayList<>(List.of(root));
+    private int[] directory = new int[2];
+    private int directoryBits = 1;
+
+    /** Returns the leaves by {@link Bucket#index}. */
+    List<Bucket> getLeaves() {
+        return leaves;
+    }
+
+    /** Returns the index of the only leaf for a group hash, or {@link #DEEPER}. */
+    int findLeafIndex(int groupHash) {
+        return directory[groupHash >>> (Integer.SIZE - directoryBits)];
+    }
+
+    Bucket findLeaf(long path) {
+        return descend(path, Long.SIZE);
+    }
+
+    /** Visits the leaves that may hold rows with this group hash. */
+    void forEachLeaf(int groupHash, Consumer<Bucket> visitor) {
+        int index = findLeafIndex(groupHash);
+        visitLeaves(
+                index == DEEPER ? descend((long) groupHash << GROUP_HASH_BITS, GROUP_HASH_BITS) : leaves.get(index), visitor);
+    }
+
+    /** Gives a leaf two empty children. */
+    Bucket[] splitLeaf(Bucket leaf) {
+        Bucket[] children = {
+            new Bucket(leaf.prefix, leaf.depth + 1, leaf.index),
+            new Bucket(leaf.prefix | (Long.MIN_VALUE >>> leaf.depth), leaf.depth + 1, leaves.size())
+        };
+        leaf.children = children;
+        leaves.set(leaf.index, children[0]);
+        leaves.add(children[1]);
+        if (leaves.size() > directory.length / 4 && directoryBits < MAX_DIRECTORY_BITS) {
+            directory = new int[1 << ++directoryBits];
+            leaves.forEach(this::fillDirectory);
+        } else {
+            fillDirectory(children[1]);
+        }
+        return children;
+    }
+
+    private void fillDirectory(Bucket leaf) {
+        int from = (int) (leaf.prefix >>> (Long.SIZE - directoryBits));
+        if (leaf.depth > directoryBits) {
+            directory[from] = DEEPER;
+        } else {
+            Arrays.fill(directory, from, from + (1 << (directoryBits - leaf.depth)), leaf.index);
+        }
+    }
+
+    private Bucket descend(long path, int maxDepth) {
+        Bucket bucket = root;
+        while (bucket.children != null && bucket.depth < maxDepth) {
+            bucket = bucket.children[bucket.selectChild(path)];
+        }
+        return bucket;
+    }
+
+    private static void visitLeaves(Bucket bucket, Consumer<Bucket> visitor) {
+        if (bucket.children == null) {
+            visitor.accept(bucket);
+        } else {
+            Arrays.stream(Objects.requireNonNull(bucket.children)).forEach(child -> visitLeaves(child, visitor));
+        }
+    }
+}

@@ -1,0 +1,323 @@
+package dev.lockstep.state;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An off-heap multimap for state that is written far more often than it is read. Its content is the sum of the appended
+ * rows: value columns add up by key, and a key whose sums are 0 is absent. Replicas agree only on that sum.
+ *
+ * <p>A row is appended to the bucket of its group key, which costs one cache miss and no comparison. A bucket is
+ * consolidated each time that it has about doubled, and is split while it is large. A lookup scans the bucket, so a bucket
+ * that is looked up often is split further. An incremental checkpoint is the rows appended since the last one.
+ */
+public final class DeltaTable {
+    private static final int MAX_BUCKET_ROWS = 2048;
+    private static final int MIN_BUCKET_ROWS = 64;
+    /** Rewriting a bucket costs about as much as this many scans of it. */
+    private static final int LOOKUPS_PER_SPLIT = 12;
+
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final String name;
+    private final TableLayout layout;
+    private final int width;
+    private final ValuePool pool;
+    private final ProbeBuffers buffers;
+    private final BucketTrie trie = new BucketTrie();
+    private final BucketPages pages;
+    private final List<Bucket> fullBuckets = new ArrayList<>();
+    private Consolidator consolidator = (words, from, to) -> to;
+    private @Nullable DeltaCapture capture;
+    private boolean isMarked;
+
+    /** Adds up rows with equal keys. The owner supplies it, because only the owner knows how values add. */
+    public interface Consolidator {
+        /**
+         * Consolidates in place the rows that lie back to back in {@code words[from..to)}, keeps the reference counts of
+         * their handles right, and returns the new end.
+         */
+        int consolidateRows(long[] words, int from, int to);
+    }
+
+    DeltaTable(StateStore store, String name, TableLayout layout) {
+        this.name = name;
+        this.layout = layout;
+        this.width = layout.getWidth();
+        this.pool = store.getPool();
+        this.buffers = store.getProbeBuffers();
+        this.pages = new BucketPages(store, width);
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public TableLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns the number of stored rows, which depends on when buckets were last consolidated. */
+    public int getRowCount() {
+        return pages.getRowCount();
+    }
+
+    public long getSizeBytes() {
+        return pages.getSizeBytes();
+    }
+
+    /** Until this is called, as during a restore, buckets are split but not consolidated. */
+    public void setConsolidator(Consolidator newConsolidator) {
+        consolidator = newConsolidator;
+    }
+
+    /** Appends {@code count} rows, given as one array per key and value column. */
+    public void appendRows(long[][] columns, int count) {
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            appendBlock(columns, from, Math.min(KeyIndex.BLOCK_SIZE, count - from));
+            for (int index = 0; index < fullBuckets.size(); index++) {
+                rewriteBucket(fullBuckets.get(index), MAX_BUCKET_ROWS);
+            }
+            fullBuckets.clear();
+        }
+    }
+
+    /** Appends the ids of the rows with this group key to {@code rows}. They are valid until the next lookup or append. */
+    public void findRows(long[] groupKey, IntArrayList rows) {
+        int groupHash = hashWords(groupKey, 0, layout.groupWidth());
+        int leafIndex = trie.findLeafIndex(groupHash);
+        Bucket bucket = leafIndex == BucketTrie.DEEPER
+                ? trie.findLeaf((long) groupHash << BucketTrie.GROUP_HASH_BITS)
+                : trie.getLeaves().get(leafIndex);
+        int rowCount = pages.getRowCount(bucket);
+        if (rowCount > MIN_BUCKET_ROWS && ++bucket.lookupCount > LOOKUPS_PER_SPLIT) {
+            rewriteBucket(bucket, Math.max(MIN_BUCKET_ROWS, rowCount / 4));
+        }
+        trie.forEachLeaf(groupHash, leaf -> scanBucket(leaf, groupKey, rows));
+    }
+
+    /** Returns the address of a row that {@link #findRows} listed, for {@link Memory} to read. */
+    public long getAddress(int row) {
+        return pages.getAddress(row);
+    }
+
+    private void appendBlock(long[][] columns, int from, int count) {
+        int[] rows = hashGroupKeys(columns, from, count);
+        int[] leafIndexes = buffers.relatedRows;
+        for (int index = 0; index < count; index++) {
+            leafIndexes[index] = trie.findLeafIndex(rows[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            int leafIndex = leafIndexes[index];
+            if (leafIndex == BucketTrie.DEEPER) {
+                leafIndex = trie.findLeaf(computePath(gatherKey(columns, from + index), 0)).index;
+            }
+            int row = pages.tryAppendRow(leafIndex);
+            rows[index] = row >= 0 ? row : appendPage(trie.getLeaves().get(leafIndex));
+        }
+        long[] addresses = buffers.addresses;
+        for (int index = 0; index < count; index++) {
+            addresses[index] = pages.getAddress(rows[index]);
+        }
+        buffers.prefetch(count, (width - 1L) * Long.BYTES);
+        buffers.prefetch(count, 0);
+        for (int column = 0; column < width; column++) {
+            storeColumn(columns[column], from, count, column);
+        }
+    }
+
+    private void storeColumn(long[] words, int from, int count, int column) {
+        long[] addresses = buffers.addresses;
+        for (int index = 0; index < count; index++) {
+            long word = words[from + index];
+            Memory.putWord(addresses[index], column, word);
+            if (!Words.isInline(word)) {
+                pool.retain(word);
+            }
+        }
+    }
+
+    private int appendPage(Bucket bucket) {
+        if (pages.getRowCount(bucket) >= Math.max(MIN_BUCKET_ROWS, bucket.rewriteCount)) {
+            bucket.rewriteCount = Integer.MAX_VALUE;
+            fullBuckets.add(bucket);
+        }
+        return pages.appendPage(bucket);
+    }
+
+    private void scanBucket(Bucket bucket, long[] groupKey, IntArrayList rows) {
+        int count = pages.getRowCount(bucket);
+        pages.prefetchPages(bucket);
+        for (int from = 0; from < count; from += BucketPages.PAGE_ROWS) {
+            int firstRow = BucketPages.getRow(bucket, from);
+            long address = pages.getAddress(firstRow);
+            for (int index = 0, end = Math.min(BucketPages.PAGE_ROWS, count - from); index < end; index++) {
+                long rowAddress = address + (long) index * width * Long.BYTES;
+                if (groupKey.length == 0 || (Memory.getLong(rowAddress) == groupKey[0] && hasKey(rowAddress, groupKey))) {
+                    rows.add(firstRow + index);
+                }
+            }
+        }
+    }
+
+    private static boolean hasKey(long address, long[] groupKey) {
+        for (int column = 1; column < groupKey.length; column++) {
+            if (Memory.getWord(address, column) != groupKey[column]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Consolidates the rows before and after the mark separately, because the latter are the next increment. */
+    private void rewriteBucket(Bucket bucket, int maxRowCount) {
+        if (capture != null) {
+            capture.captureBucket(bucket);
+        }
+        int end = pages.getRowCount(bucket) * width;
+        int markOffset = bucket.markIndex * width;
+        long[] words = buffers.getBucketWords(end);
+        pages.takeRows(bucket, words);
+        int newMarkOffset = consolidator.consolidateRows(words, 0, markOffset);
+        int recentLength = consolidator.consolidateRows(words, markOffset, end) - markOffset;
+        System.arraycopy(words, markOffset, words, newMarkOffset, recentLength);
+        placeRows(bucket, words, newMarkOffset / width, (newMarkOffset + recentLength) / width, maxRowCount);
+    }
+
+    private void placeRows(Bucket bucket, long[] words, int markIndex, int count, int maxRowCount) {
+        boolean isSplit = count > maxRowCount
+                && bucket.depth < Long.SIZE
+                && (count > MAX_BUCKET_ROWS || hasSeveralGroups(words, count));
+        if (!isSplit) {
+            pages.putRows(bucket, words, count);
+            bucket.markIndex = markIndex;
+            bucket.captureFrom = markIndex;
+            bucket.lookupCount = 0;
+            // Buckets grow at the same rate, so equal thresholds would make all of them due in one step.
+            bucket.rewriteCount = count + count / 2 + (int) ((count * ((bucket.index * MULTIPLIER) >>> 56)) >>> 8);
+            return;
+        }
+        long[][] childWords = {words, new long[count * width]};
+        int[] counts = new int[2];
+        int[] markIndexes = new int[2];
+        for (int index = 0; index < count; index++) {
+            int offset = index * width;
+            int child = bucket.selectChild(
+                    bucket.depth < BucketTrie.GROUP_HASH_BITS
+                            ? (long) hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS
+                            : computePath(words, offset));
+            System.arraycopy(words, offset, childWords[child], counts[child]++ * width, width);
+            markIndexes[child] += index < markIndex ? 1 : 0;
+        }
+        Bucket[] children = trie.splitLeaf(bucket);
+        for (int child = 0; child < children.length; child++) {
+            placeRows(children[child], childWords[child], markIndexes[child], counts[child], maxRowCount);
+        }
+    }
+
+    private boolean hasSeveralGroups(long[] words, int count) {
+        int groupWidth = layout.groupWidth();
+        for (int offset = width; offset < count * width; offset += width) {
+            if (!Arrays.equals(words, 0, groupWidth, words, offset, offset + groupWidth)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Hashes handles as words, which is stable because the table retains them. */
+    private int[] hashGroupKeys(long[][] columns, int from, int count) {
+        long[] states = buffers.words;
+        Arrays.fill(states, 0, count, 0);
+        for (int column = 0; column < layout.groupWidth(); column++) {
+            long[] words = columns[column];
+            for (int index = 0; index < count; index++) {
+                states[index] = mix(states[index], words[from + index]);
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            buffers.hashes[index] = finishHash(states[index]);
+        }
+        return buffers.hashes;
+    }
+
+    private long[] gatherKey(long[][] columns, int row) {
+        long[] key = buffers.getBucketWords(layout.keyWidth());
+        for (int column = 0; column < layout.keyWidth(); column++) {
+            key[column] = columns[column][row];
+        }
+        return key;
+    }
+
+    private long computePath(long[] words, int offset) {
+        return ((long) hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS)
+                | Integer.toUnsignedLong(hashWords(words, offset, layout.keyWidth()) * (int) MULTIPLIER);
+    }
+
+    private static int hashWords(long[] words, int offset, int length) {
+        long state = 0;
+        for (int column = 0; column < length; column++) {
+            state = mix(state, words[offset + column]);
+        }
+        return finishHash(state);
+    }
+
+    private static long mix(long state, long word) {
+        long product = (state ^ word) * MULTIPLIER;
+        return product ^ (product >>> Integer.SIZE);
+    }
+
+    private static int finishHash(long state) {
+        return (int) ((state * MULTIPLIER) >>> Integer.SIZE);
+    }
+
+    /** Starts a new checkpoint interval, and forgets the rows appended in the last one. */
+    void mark() {
+        beginCapture(false).close();
+    }
+
+    /** Starts a new checkpoint interval, and returns the rows appended in the last one, or all rows if {@code isFull}. */
+    DeltaCapture beginCapture(boolean isFull) {
+        if (capture != null) {
+            capture.close();
+        }
+        boolean capturesAll = isFull || !isMarked;
+        for (Bucket bucket : trie.getLeaves()) {
+            bucket.captureFrom = capturesAll ? 0 : bucket.markIndex;
+            bucket.markIndex = pages.getRowCount(bucket);
+        }
+        isMarked = true;
+        capture = new DeltaCapture(this, pages, trie.getLeaves(), pool, capturesAll);
+        return capture;
+    }
+
+    /** Releases the handles of some more buckets; after the last it frees the memory and returns true. */
+    boolean freeSlice() {
+        if (capture != null && !capture.isClosed()) {
+            return false;
+        }
+        List<Bucket> leaves = trie.getLeaves();
+        for (int releasedCount = 0; releasedCount < 16 * MAX_BUCKET_ROWS && !leaves.isEmpty(); releasedCount++) {
+            Bucket bucket = leaves.removeLast();
+            int count = pages.getRowCount(bucket);
+            long[] words = buffers.getBucketWords(count * width);
+            pages.takeRows(bucket, words);
+            Arrays.stream(words, 0, count * width).forEach(pool::release);
+            releasedCount += count;
+        }
+        if (leaves.isEmpty()) {
+            freeMemory();
+        }
+        return leaves.isEmpty();
+    }
+
+    void freeMemory() {
+        pages.free();
+    }
+}
