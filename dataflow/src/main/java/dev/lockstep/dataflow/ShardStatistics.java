@@ -6,6 +6,7 @@ import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import java.util.ArrayList;
@@ -36,8 +37,14 @@ public record ShardStatistics(
             List<DeltaTable> deltaTables = operator.getContext().getDeltaTables();
             return new OperatorStatistics(
                     operator.getContext().getStateName(),
-                    tables.stream().mapToLong(RowTable::getRowCount).sum() + deltaTables.stream().mapToLong(DeltaTable::getRowCount).sum(),
-                    tables.stream().mapToLong(RowTable::getSizeBytes).sum() + deltaTables.stream().mapToLong(DeltaTable::getSizeBytes).sum(),
+                    tables.stream().mapToLong(RowTable::getRowCount).sum()
+                            + deltaTables.stream()
+                                    .mapToLong(DeltaTable::getRowCount)
+                                    .sum(),
+                    tables.stream().mapToLong(RowTable::getSizeBytes).sum()
+                            + deltaTables.stream()
+                                    .mapToLong(DeltaTable::getSizeBytes)
+                                    .sum(),
                     operator.getInputRowCount(),
                     operator.getSelfNanos());
         }

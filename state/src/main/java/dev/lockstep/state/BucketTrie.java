@@ -41,7 +41,8 @@ final class BucketTrie {
     void forEachLeaf(int groupHash, Consumer<Bucket> visitor) {
         int index = findLeafIndex(groupHash);
         visitLeaves(
-                index == DEEPER ? descend((long) groupHash << GROUP_HASH_BITS, GROUP_HASH_BITS) : leaves.get(index), visitor);
+                index == DEEPER ? descend((long) groupHash << GROUP_HASH_BITS, GROUP_HASH_BITS) : leaves.get(index),
+                visitor);
     }
 
     /** Gives a leaf two empty children. */

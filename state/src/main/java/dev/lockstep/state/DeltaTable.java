@@ -159,7 +159,8 @@ public final class DeltaTable {
             long address = pages.getAddress(firstRow);
             for (int index = 0, end = Math.min(BucketPages.PAGE_ROWS, count - from); index < end; index++) {
                 long rowAddress = address + (long) index * width * Long.BYTES;
-                if (groupKey.length == 0 || (Memory.getLong(rowAddress) == groupKey[0] && hasKey(rowAddress, groupKey))) {
+                if (groupKey.length == 0
+                        || (Memory.getLong(rowAddress) == groupKey[0] && hasKey(rowAddress, groupKey))) {
                     rows.add(firstRow + index);
                 }
             }

@@ -149,7 +149,8 @@ public final class StateStore implements AutoCloseable {
     /** Returns the delta table with this name, creating it if needed. Its layout must have a group width. */
     public DeltaTable openDeltaTable(String name, TableLayout layout) {
         DeltaTable table = deltaTables.computeIfAbsent(name, _ -> new DeltaTable(this, name, layout));
-        checkArgument(table.getLayout().equals(layout), "table=%s has layout=%s, not %s", name, table.getLayout(), layout);
+        checkArgument(
+                table.getLayout().equals(layout), "table=%s has layout=%s, not %s", name, table.getLayout(), layout);
         return table;
     }
 
@@ -180,7 +181,9 @@ public final class StateStore implements AutoCloseable {
     /** Returns the native memory of all tables and logs. */
     public long getSizeBytes() {
         return tables.values().stream().mapToLong(RowTable::getSizeBytes).sum()
-                + deltaTables.values().stream().mapToLong(DeltaTable::getSizeBytes).sum()
+                + deltaTables.values().stream()
+                        .mapToLong(DeltaTable::getSizeBytes)
+                        .sum()
                 + logs.values().stream().mapToLong(ChunkLog::getSizeBytes).sum();
     }
 

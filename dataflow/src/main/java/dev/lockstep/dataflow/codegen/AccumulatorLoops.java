@@ -3,16 +3,12 @@ package dev.lockstep.dataflow.codegen;
 import static dev.lockstep.dataflow.codegen.SourceTemplates.repeat;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.expression.codegen.ClassCompiler;
-import dev.lockstep.expression.codegen.JavaSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The inner loops of a {@link RowAccumulator}, generated for one number of keys and of measures so that each column is a

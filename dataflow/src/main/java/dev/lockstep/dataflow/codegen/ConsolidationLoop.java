@@ -1,4 +1,15 @@
+package dev.lockstep.dataflow.codegen;
+
 import static dev.lockstep.dataflow.codegen.SourceTemplates.repeat;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.codegen.ClassCompiler;
+import dev.lockstep.expression.value.FixedPoint;
+import dev.lockstep.expression.value.Measures;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Consolidates stored rows in place, generated for one number of keys and of measures. A row is its key words, its
  * measures and its weight, and it holds a reference to each of its handles.
@@ -63,7 +74,9 @@ public abstract class ConsolidationLoop {
                 .replace("$hashKeys", SourceTemplates.formatHashTerms("word%s", keyCount))
                 .replace("$compareKeys", repeat(" | (words[offset + #] ^ word#)", 0, keyCount))
                 .replace("$releaseKeys", repeat("pool.release(word#);", 0, keyCount))
-                .replace("$addMeasures", repeat("words[offset + #] = addRetained(words[offset + #], word#, pool);", keyCount, width))
+                .replace(
+                        "$addMeasures",
+                        repeat("words[offset + #] = addRetained(words[offset + #], word#, pool);", keyCount, width))
                 .replace("$orSums", repeat(" | word#", keyCount, width + 1))
                 .replace("$stride", Integer.toString(width + 1))
                 .replace("$width", Integer.toString(width));

@@ -1,3 +1,19 @@
+package dev.lockstep.dataflow.join;
+
+import com.google.common.primitives.Ints;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.codegen.ConsolidationLoop;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.state.DeltaTable;
+import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.memory.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
 /**
  * A side of a join in a {@link DeltaTable}, which is cheap to write and yields unconsolidated rows. A stored row is the
  * join key, the other values, the measures and the weight.
@@ -24,7 +40,8 @@ final class AppendedSide implements StoredSide {
 
     @Override
     public void addRows(Batch delta) {
-        long[][] columns = Arrays.copyOf(Batches.projectColumns(delta, storedColumns).getColumns(), storedColumns.length + 1);
+        long[][] columns =
+                Arrays.copyOf(Batches.projectColumns(delta, storedColumns).getColumns(), storedColumns.length + 1);
         columns[storedColumns.length] = delta.getWeights();
         table.appendRows(columns, delta.getRowCount());
     }

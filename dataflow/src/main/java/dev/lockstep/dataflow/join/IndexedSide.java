@@ -1,3 +1,10 @@
+package dev.lockstep.dataflow.join;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.state.RowTable;
+
 /** A side of a join in an {@link Arrangement}, where each distinct row is stored once. */
 record IndexedSide(Arrangement rows, Scratch scratch) implements StoredSide {
     @Override

@@ -91,7 +91,7 @@ public final class MultimapJoin extends JoinOperator {
         if (emitsPairs() || hasResidual()) {
             forEachPair(left, rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
                 Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, leftChunk.getRowCount());
-                
+
                 IntList matches = joinPairs(leftChunk, rightChunk);
                 if (countsMatches) {
                     updateMatchWeights(leftChunk, leftRows, rightChunk.getWeights(), matches);

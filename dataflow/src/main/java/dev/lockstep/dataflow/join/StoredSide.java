@@ -1,3 +1,7 @@
+package dev.lockstep.dataflow.join;
+
+import dev.lockstep.core.Batch;
+
 /** The integral of one input of a join, indexed by the join key. */
 interface StoredSide {
     /** Receives a chunk of pairs: stored rows, their ids, and for each the index of its row in the probing chunk. */

@@ -6,6 +6,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import java.nio.charset.StandardCharsets;

@@ -54,7 +54,11 @@ public record CheckpointManifest(
 
         private static Table readFrom(ByteReader reader) {
             return new Table(
-                    reader.readString(), TableLayout.readFrom(reader), reader.readBoolean(), reader.readVarint(), reader.readVarintAsInt());
+                    reader.readString(),
+                    TableLayout.readFrom(reader),
+                    reader.readBoolean(),
+                    reader.readVarint(),
+                    reader.readVarintAsInt());
         }
     }
 
