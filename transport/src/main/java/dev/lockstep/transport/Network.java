@@ -10,7 +10,7 @@ package dev.lockstep.transport;
  */
 public interface Network {
     /** The largest message; larger data is split by the caller. */
-    int MAX_MESSAGE_BYTES = 256 << 20;
+    int MAX_MESSAGE_BYTES = 1 << 30;
 
     /** A message is dropped when the queue of its peer and lane already holds this many bytes. */
     int MAX_QUEUED_BYTES = 32 << 20;

@@ -14,9 +14,9 @@ import java.util.TreeSet;
  */
 final class ExchangeGrid {
     /** Up to this many groups exchange directly. See journal/exchange-topology.md for both limits. */
-    private static final int MAX_DIRECT_GROUP_COUNT = 13;
+    private static final int MAX_DIRECT_GROUP_COUNT = 9;
 
-    private static final int MAX_RADIX = 11;
+    private static final int MAX_RADIX = 5;
 
     private final int groupCount;
     private final int hopCount;
