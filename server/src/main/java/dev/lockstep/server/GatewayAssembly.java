@@ -1,18 +1,27 @@
 package dev.lockstep.server;
 
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.server.GatewayOptions;
+import dev.lockstep.gateway.server.GatewayServer;
+import dev.lockstep.pgwire.PgwireOptions;
+import dev.lockstep.pgwire.PgwireServer;
 import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.transport.runtime.NodeOptions;
+import dev.lockstep.worker.client.WorkerClient;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /** Starts a gateway's core and the servers on its three client ports. */
 final class GatewayAssembly {
     private GatewayAssembly() {}
 
-    @SuppressWarnings("DoNotCallSuggester")
     static void start(
             NodeEnvironment environment,
             PrometheusMeterRegistry metrics,
@@ -21,6 +30,33 @@ final class GatewayAssembly {
             List<Address> sequencers,
             RoleSettings.Gateway settings)
             throws IOException {
-        throw new IOException("this build has no gateway");
+        Gateway gateway = environment
+                .callOnEventLoop(() -> {
+                    Messenger messenger = new Messenger(environment);
+                    SequencerClient sequencer = new SequencerClient(messenger, sequencers, descriptor);
+                    return new Gateway(
+                            environment, sequencer, new WorkerClient(messenger, sequencer), settings.initialPassword());
+                })
+                .join();
+        SslContext sslContext =
+                options.certificates() == null ? null : options.certificates().createPublicServerContext();
+        // The HTTP port opens last, because its health check stands for all three.
+        PgwireServer.start(
+                new PgwireOptions(
+                        new InetSocketAddress(options.bindHost(), settings.sqlPort()),
+                        sslContext,
+                        settings.maxConnectionCount()),
+                gateway,
+                gateway.getFeeds());
+        GatewayServer.start(
+                gateway,
+                new GatewayOptions(
+                        new InetSocketAddress(options.bindHost(), settings.httpPort()),
+                        new InetSocketAddress(options.bindHost(), settings.clientPort()),
+                        sslContext,
+                        settings.allowedOrigins(),
+                        settings.maxConnectionCount(),
+                        settings.threadCount()),
+                metrics::scrape);
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.client.protocol;
 
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.LittleEndian;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 
@@ -11,16 +12,19 @@ public final class FrameEncoder {
 
     private FrameEncoder() {}
 
+    public static void writeFrame(Message message, ByteWriter writer) {
+        int start = writer.writeInt(0).getSize();
+        MessageCodec.writeMessage(message, writer);
+        LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
+    }
+
     public static ByteBuf encodeFrame(Message message, ByteBufAllocator allocator) {
         ByteWriter writer = WRITERS.get();
         writer.clear();
-        MessageCodec.writeMessage(message, writer);
+        writeFrame(message, writer);
         if (writer.getSize() > MAX_RETAINED_BYTES) {
             WRITERS.remove();
         }
-        return allocator
-                .ioBuffer(Integer.BYTES + writer.getSize())
-                .writeIntLE(writer.getSize())
-                .writeBytes(writer.getArray(), 0, writer.getSize());
+        return allocator.ioBuffer(writer.getSize()).writeBytes(writer.getArray(), 0, writer.getSize());
     }
 }

@@ -1,0 +1,72 @@
+package dev.lockstep.gateway;
+
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.gateway.feed.FeedSource;
+import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.gateway.read.EventLoopCalls;
+import dev.lockstep.gateway.read.RowPage;
+import dev.lockstep.gateway.read.ScanRouter;
+import dev.lockstep.gateway.read.ViewState;
+import dev.lockstep.gateway.read.ViewStates;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.ScanPosition;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the feeds' reads on the event loop. */
+record ClusterFeedSource(
+        Environment environment, CatalogCache catalogs, ViewStates viewStates, WorkerClient workers, ScanRouter router)
+        implements FeedSource {
+    @Override
+    public void setLiveViews(Set<Integer> viewIds) {
+        environment.getScheduler().execute(() -> workers.setViews(viewIds));
+    }
+
+    @Override
+    public CompletableFuture<Snapshot> acquireStrictSnapshot() {
+        return EventLoopCalls.callOnEventLoop(environment, catalogs::acquireStrictSnapshot);
+    }
+
+    @Override
+    public CompletableFuture<List<CompletedTimestamp>> readHistory(
+            Set<Integer> viewIds, long afterTimestamp, int maxBytes) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> workers.readHistory(viewIds, afterTimestamp, maxBytes));
+    }
+
+    @Override
+    public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.getViewState(viewId, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.findLastGoodTimestamp(viewId, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<RowPage> readSnapshot(FeedView view, long timestamp) {
+        Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
+        List<Integer> columns =
+                IntStream.range(0, view.columns().size()).boxed().toList();
+        return readPage(new ReadRequest(view.id(), timestamp, filter, columns, ReadRequest.START), null);
+    }
+
+    private CompletableFuture<RowPage> readPage(ReadRequest request, @Nullable ScanPosition position) {
+        return EventLoopCalls.callOnEventLoop(
+                        environment, () -> router.readPages(catalogs.getCatalog(), request, position))
+                .thenApply(result -> new RowPage(
+                        result.pages().stream().map(ReadPage::rows).toList(),
+                        result.next() == null ? null : () -> readPage(request, result.next())));
+    }
+}

@@ -1,0 +1,170 @@
+package dev.lockstep.gateway;
+
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.gateway.feed.FeedHub;
+import dev.lockstep.gateway.ingest.IngestService;
+import dev.lockstep.gateway.ingest.SqlTransactionWriter;
+import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.gateway.read.ClusterScan;
+import dev.lockstep.gateway.read.EventLoopCalls;
+import dev.lockstep.gateway.read.Publisher;
+import dev.lockstep.gateway.read.ScanRouter;
+import dev.lockstep.gateway.read.SnapshotChooser;
+import dev.lockstep.gateway.read.Timeline;
+import dev.lockstep.gateway.read.ViewStates;
+import dev.lockstep.gateway.status.StatusReporter;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.ScramVerifier;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.RowScan;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.TransactionWriter;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The core of a gateway node, without its listening ports: ingest, reads, DDL and feeds. It runs entirely on an {@link
+ * Environment}, so also in a simulation. Construct it on the event loop; its methods are thread-safe.
+ */
+public final class Gateway implements Backend {
+    /** The user that a new cluster starts with. */
+    public static final String SUPERUSER_NAME = "lockstep";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
+    private static final Duration BOOTSTRAP_RETRY_DELAY = Duration.ofMillis(100);
+    private static final long MAX_HEALTHY_STALL_MILLIS = 2000;
+
+    private final Environment environment;
+    private final WorkerClient workers;
+    private final CatalogCache catalogs;
+    private final Timeline timeline;
+    private final ViewStates viewStates;
+    private final ScanRouter scanRouter;
+    private final SnapshotChooser snapshots;
+    private final IngestService ingest;
+    private final FeedHub feeds;
+    private final StatusReporter statusReporter;
+
+    /** Starts the gateway. If the cluster is new, it creates the superuser with initialPassword. */
+    public Gateway(Environment environment, SequencerClient sequencer, WorkerClient workers, String initialPassword) {
+        this.environment = environment;
+        this.workers = workers;
+        catalogs = new CatalogCache(environment, sequencer, this::applyCatalog);
+        timeline = new Timeline(environment);
+        viewStates = new ViewStates(catalogs, timeline, workers);
+        scanRouter = new ScanRouter(workers, timeline);
+        snapshots = new SnapshotChooser(environment, catalogs, timeline);
+        ingest = new IngestService(environment, sequencer, catalogs);
+        feeds = new FeedHub(environment, new ClusterFeedSource(environment, catalogs, viewStates, workers, scanRouter));
+        statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
+        workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
+        bootstrapCatalog(initialPassword);
+    }
+
+    public IngestService getIngest() {
+        return ingest;
+    }
+
+    public FeedService getFeeds() {
+        return feeds;
+    }
+
+    public StatusReporter getStatusReporter() {
+        return statusReporter;
+    }
+
+    /** Returns the newest timestamp that every worker group has completed, or 0. */
+    public long getPublishedTimestamp() {
+        return timeline.getPublishedTimestamp();
+    }
+
+    /** Returns the time since a timestamp was last published. */
+    public long getStallMillis() {
+        return timeline.getStallMillis();
+    }
+
+    /** Returns whether users can log in and timestamps are being published. */
+    public boolean isServing() {
+        return getCachedCatalog().getVersion() > 0
+                && getPublishedTimestamp() > 0
+                && getStallMillis() < MAX_HEALTHY_STALL_MILLIS;
+    }
+
+    @Override
+    public Catalog getCachedCatalog() {
+        return catalogs.getCatalog();
+    }
+
+    @Override
+    public CompletableFuture<Catalog> fetchCatalog() {
+        return EventLoopCalls.callOnEventLoop(environment, catalogs::acquireStrictSnapshot)
+                .thenApply(Snapshot::catalog);
+    }
+
+    @Override
+    public CompletableFuture<Void> changeCatalog(Catalog catalog) {
+        return EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> catalogs.commitCatalog(catalog)
+                        .thenCompose(_ -> timeline.awaitCatalogVersion(catalog.getVersion())));
+    }
+
+    @Override
+    public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> snapshots.acquireSnapshot(options));
+    }
+
+    @Override
+    public RowScan openScan(Snapshot snapshot, ReadRequest request) {
+        return new ClusterScan(environment, scanRouter, viewStates, snapshot, request);
+    }
+
+    @Override
+    public TransactionWriter beginTransaction() {
+        return new SqlTransactionWriter(ingest);
+    }
+
+    @Override
+    public CompletableFuture<List<ShardStatistics>> fetchStatistics() {
+        return EventLoopCalls.callOnEventLoop(environment, workers::getStatistics);
+    }
+
+    private void applyCatalog(Catalog catalog) {
+        feeds.applyCatalog(catalog);
+    }
+
+    private void publishTimestamp(CompletedTimestamp completed) {
+        feeds.publishTimestamp(completed);
+        timeline.publishTimestamp(completed);
+        statusReporter.recordPublication(completed.timestamp());
+    }
+
+    private void bootstrapCatalog(String initialPassword) {
+        CompletableFuture<Void> bootstrap = catalogs.acquireStrictSnapshot()
+                .thenCompose(snapshot -> snapshot.catalog().getVersion() > 0
+                        ? CompletableFuture.completedFuture(null)
+                        : catalogs.commitCatalog(createInitialCatalog(initialPassword)));
+        environment.whenComplete(bootstrap, _ -> {}, failure -> {
+            LOGGER.debug("the catalog is not available yet: {}", failure.getMessage());
+            environment.getScheduler().schedule(BOOTSTRAP_RETRY_DELAY, () -> bootstrapCatalog(initialPassword));
+        });
+    }
+
+    private static Catalog createInitialCatalog(String password) {
+        return Catalog.EMPTY
+                .buildNextVersion()
+                .putUser(new CatalogUser(SUPERUSER_NAME, ScramVerifier.fromPassword(password), true, List.of()))
+                .build();
+    }
+}

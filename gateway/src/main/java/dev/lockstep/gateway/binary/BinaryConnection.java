@@ -1,0 +1,207 @@
+package dev.lockstep.gateway.binary;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.connection.Connection;
+import dev.lockstep.client.protocol.FrameDecoder;
+import dev.lockstep.client.protocol.FrameEncoder;
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.client.protocol.Ticker;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.auth.ScramExchange;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of the binary protocol: authentication, heartbeats and dispatch. Confined to its event loop. */
+public final class BinaryConnection extends ChannelDuplexHandler {
+    /** The largest frame that a client may send. */
+    public static final int MAX_FRAME_BYTES = 16 << 20;
+
+    private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 2048;
+    private static final int HEARTBEAT_IDLE_MILLIS = 300;
+    private static final int AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
+    private static final int CLOSE_TIMEOUT_SECONDS = 10;
+
+    /** Legal transitions are in declaration order, and from any state to FAILED. */
+    private enum State {
+        AWAITING_HELLO,
+        LOADING_CATALOG,
+        AWAITING_PROOF,
+        AUTHENTICATED,
+        STREAMING,
+        FAILED
+    }
+
+    final ConnectionContext context;
+    final Channel channel;
+
+    private final FrameDecoder decoder = new FrameDecoder(MAX_UNAUTHENTICATED_FRAME_BYTES);
+    private State state = State.AWAITING_HELLO;
+    private String userName = "";
+    private @Nullable ScramExchange scram;
+    private @Nullable ProducerSession producer;
+    private @Nullable RequestSession requests;
+    private int idleMillis;
+    private int unauthenticatedMillis;
+
+    private BinaryConnection(ConnectionContext context, Channel channel) {
+        this.context = context;
+        this.channel = channel;
+    }
+
+    public static void initializeChannel(ConnectionContext context, Channel channel) {
+        BinaryConnection connection = new BinaryConnection(context, channel);
+        channel.pipeline().addLast(connection.decoder, connection);
+        Ticker.addListener(channel, connection::handleTick);
+    }
+
+    String getUserName() {
+        return userName;
+    }
+
+    /** Thread-safe. */
+    void sendMessage(Message message) {
+        channel.writeAndFlush(FrameEncoder.encodeFrame(message, channel.alloc()), channel.voidPromise());
+    }
+
+    /** Runs continuation on the event loop with an up-to-date catalog. Any failure ends the connection. */
+    void fetchCatalog(Consumer<Catalog> continuation) {
+        context.gateway()
+                .fetchCatalog()
+                .thenAcceptAsync(
+                        catalog -> {
+                            if (state != State.FAILED) {
+                                continuation.accept(catalog);
+                            }
+                        },
+                        channel.eventLoop())
+                .exceptionallyAsync(
+                        failure -> {
+                            failConnection(ConnectionContext.describeFailure(failure));
+                            return null;
+                        },
+                        channel.eventLoop());
+    }
+
+    /** Reports failure and lets the client close, because closing with unread input could discard the report. */
+    void failConnection(LockstepException failure) {
+        if (state != State.FAILED) {
+            state = State.FAILED;
+            sendMessage(Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure));
+            channel.config().setAutoRead(true);
+            channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext handlerContext, Object message, ChannelPromise promise) {
+        idleMillis = 0;
+        handlerContext.write(message, promise);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handlerContext, Object received) {
+        Message message = (Message) received;
+        switch (state) {
+            case AWAITING_HELLO, LOADING_CATALOG, AWAITING_PROOF -> authenticate(message);
+            case AUTHENTICATED, STREAMING -> dispatchMessage(message);
+            case FAILED -> {}
+        }
+    }
+
+    /** A client that does not read its replies is not read from either. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+        if (producer != null) {
+            producer.updateReading();
+        } else if (requests != null) {
+            channel.config().setAutoRead(channel.isWritable());
+        }
+        handlerContext.fireChannelWritabilityChanged();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+        Throwable root = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+        if (root instanceof IOException) {
+            channel.close();
+        } else if (root instanceof LockstepException malformed && malformed.getCode() == ErrorCode.DATA_CORRUPTED) {
+            failConnection(new LockstepException(ErrorCode.PROTOCOL_VIOLATION, malformed.getMessage()));
+        } else {
+            failConnection(ConnectionContext.describeFailure(root));
+        }
+    }
+
+    private void authenticate(Message message) {
+        if (state == State.AWAITING_HELLO && message instanceof Message.Hello hello) {
+            if (hello.protocolVersion() != Message.PROTOCOL_VERSION) {
+                throw LockstepException.format(
+                        ErrorCode.PROTOCOL_VIOLATION,
+                        "protocolVersion=%d is not the supported %d",
+                        hello.protocolVersion(),
+                        Message.PROTOCOL_VERSION);
+            }
+            state = State.LOADING_CATALOG;
+            userName = hello.userName();
+            fetchCatalog(catalog -> sendChallenge(catalog, hello));
+        } else if (state == State.AWAITING_PROOF && message instanceof Message.Authentication proof) {
+            sendMessage(new Message.Authentication(requireNonNull(scram).createServerFinal(proof.scramMessage())));
+            scram = null;
+            state = State.AUTHENTICATED;
+            decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
+        } else {
+            throw new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the connection must authenticate first");
+        }
+    }
+
+    private void sendChallenge(Catalog catalog, Message.Hello hello) {
+        if (catalog.getVersion() == 0) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "the cluster is starting");
+        }
+        scram = new ScramExchange(userName, Authenticator.findVerifier(catalog, userName));
+        sendMessage(new Message.Authentication(scram.createServerFirst(hello.scramMessage())));
+        state = State.AWAITING_PROOF;
+    }
+
+    private void dispatchMessage(Message message) {
+        if (producer != null) {
+            producer.handleMessage(message);
+        } else if (state == State.STREAMING) {
+            throw Connection.createUnexpectedMessageError(message);
+        } else if (message instanceof Message.OpenProducer open) {
+            state = State.STREAMING;
+            producer = new ProducerSession(this, open);
+        } else if (message instanceof Message.Subscribe subscribe) {
+            state = State.STREAMING;
+            fetchCatalog(catalog -> BinaryFeedSink.subscribe(this, catalog, subscribe));
+        } else {
+            requests = requests == null ? new RequestSession(this) : requests;
+            requests.handleRequest(message);
+        }
+    }
+
+    private void handleTick() {
+        idleMillis += Ticker.TICK_MILLIS;
+        if (idleMillis > HEARTBEAT_IDLE_MILLIS
+                && state != State.AWAITING_HELLO
+                && state != State.FAILED
+                && channel.isWritable()) {
+            sendMessage(new Message.Heartbeat(context.gateway().getStallMillis()));
+        }
+        if (state.compareTo(State.AUTHENTICATED) < 0
+                && (unauthenticatedMillis += Ticker.TICK_MILLIS) > AUTHENTICATION_TIMEOUT_MILLIS) {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package dev.lockstep.gateway.binary;
+
+import dev.lockstep.client.protocol.FrameEncoder;
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.connection.ChannelFeedSink;
+import dev.lockstep.gateway.feed.ColumnarFormat;
+import dev.lockstep.gateway.feed.FeedViews;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedView;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A feed as frames of the binary protocol. */
+final class BinaryFeedSink extends ChannelFeedSink {
+    private final List<FeedView> views;
+
+    private BinaryFeedSink(BinaryConnection connection, List<FeedView> views) {
+        super(connection.channel, connection.context.queuedFeedBytes());
+        this.views = views;
+    }
+
+    static void subscribe(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
+        List<FeedView> views = request.views().stream()
+                .map(view -> FeedViews.bindView(
+                        catalog,
+                        connection.getUserName(),
+                        view.viewName(),
+                        view.predicate(),
+                        request.afterTimestamp() != null))
+                .toList();
+        new BinaryFeedSink(connection, views)
+                .openFeed(
+                        connection.context.gateway().getFeeds(),
+                        new FeedRequest(
+                                connection.getUserName(),
+                                views,
+                                request.afterTimestamp(),
+                                request.minIntervalMillis()));
+    }
+
+    @Override
+    public FeedFormat getFormat() {
+        return ColumnarFormat.INSTANCE;
+    }
+
+    @Override
+    protected void encodeStart(ByteWriter writer) {
+        FrameEncoder.writeFrame(
+                new Message.FeedStart(views.stream().map(FeedView::columns).toList()), writer);
+    }
+
+    @Override
+    protected void encodeEvent(FeedEvent event, ByteWriter writer) {
+        List<Message.EncodedRows> parts = new ArrayList<>(event.parts().size());
+        for (FeedEvent.Part part : event.parts()) {
+            parts.add(new Message.EncodedRows(part.viewIndex(), part.rowCount(), part.bytes()));
+        }
+        List<Message.ViewFailure> errors = event.errors().isEmpty()
+                ? List.of()
+                : event.errors().stream()
+                        .map(error -> new Message.ViewFailure(error.viewIndex(), error.code(), error.message()))
+                        .toList();
+        FrameEncoder.writeFrame(
+                new Message.FeedPage(
+                        event.timestamp(), event.isSnapshot(), event.isComplete(), event.isResumable(), parts, errors),
+                writer);
+    }
+
+    @Override
+    protected void encodeFailure(LockstepException failure, ByteWriter writer) {
+        FrameEncoder.writeFrame(Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure), writer);
+    }
+
+    @Override
+    protected void closeChannel() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+}

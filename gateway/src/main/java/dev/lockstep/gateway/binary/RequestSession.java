@@ -1,0 +1,131 @@
+package dev.lockstep.gateway.binary;
+
+import dev.lockstep.client.connection.Connection;
+import dev.lockstep.client.protocol.FrameEncoder;
+import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.connection.BlockingWriter;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.ingest.ProducerIds;
+import dev.lockstep.gateway.ingest.ValidSegment;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.RowCursor;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.StatementResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
+
+/** Runs a connection's pipelined requests, each on a virtual thread of its own. */
+final class RequestSession {
+    private final BinaryConnection connection;
+    private final Gateway gateway;
+    private final Set<SqlSession> runningSessions = ConcurrentHashMap.newKeySet();
+    private final LongAccumulator seenTimestamp = new LongAccumulator(Math::max, 0);
+
+    RequestSession(BinaryConnection connection) {
+        this.connection = connection;
+        this.gateway = connection.context.gateway();
+        connection.channel.closeFuture().addListener(_ -> runningSessions.forEach(SqlSession::cancel));
+    }
+
+    void handleRequest(Message message) {
+        switch (message) {
+            case Message.Query query -> startRequest(query.requestId(), () -> runQuery(query));
+            case Message.Execute execute -> startRequest(execute.requestId(), () -> runScript(execute));
+            case Message.DescribeTable describe ->
+                startRequest(
+                        describe.requestId(),
+                        () -> new Message.TableDescription(
+                                describe.requestId(),
+                                ValidSegment.getWritableTable(
+                                        gateway.fetchCatalog().join(),
+                                        connection.getUserName(),
+                                        describe.tableName())));
+            case Message.GetProducer get ->
+                startRequest(
+                        get.requestId(),
+                        () -> new Message.ProducerState(
+                                get.requestId(),
+                                gateway.getIngest()
+                                        .getLastSequence(
+                                                ProducerIds.qualify(connection.getUserName(), get.producerId()))
+                                        .join()));
+            default -> throw Connection.createUnexpectedMessageError(message);
+        }
+    }
+
+    private void startRequest(long requestId, Supplier<Message> request) {
+        try {
+            connection.context.acquireRequestPermit();
+        } catch (LockstepException refusal) {
+            connection.sendMessage(Message.Failure.of(requestId, refusal));
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                connection.sendMessage(request.get());
+            } catch (RuntimeException | StackOverflowError failure) {
+                connection.sendMessage(Message.Failure.of(requestId, ConnectionContext.describeFailure(failure)));
+            } finally {
+                connection.context.requestPermits().release();
+            }
+        });
+    }
+
+    private Message runQuery(Message.Query query) {
+        ReadOptions options = new ReadOptions(
+                query.asOfTimestamp(), query.maxStalenessMillis(), Math.max(query.minTimestamp(), seenTimestamp.get()));
+        return runSession(
+                query.requestId(), (session, handler) -> session.executeQueries(query.queries(), options, handler));
+    }
+
+    private Message runScript(Message.Execute execute) {
+        return runSession(
+                execute.requestId(),
+                (session, handler) -> ConnectionContext.executeScript(session, execute.sql(), handler));
+    }
+
+    private Message runSession(
+            long requestId, ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
+        SqlSession session = new SqlSession(gateway, connection.getUserName());
+        List<List<Column>> schemas = new ArrayList<>();
+        runningSessions.add(session);
+        try {
+            long timestamp = statements.applyAsLong(session, rows -> {
+                sendRows(requestId, schemas.size(), rows.cursor());
+                schemas.add(rows.columns());
+            });
+            seenTimestamp.accumulate(timestamp);
+            return new Message.ResultEnd(requestId, timestamp, schemas);
+        } finally {
+            runningSessions.remove(session);
+        }
+    }
+
+    private void sendRows(long requestId, int resultIndex, RowCursor cursor) {
+        ColumnCodec codec = new ColumnCodec();
+        for (Batch batch; (batch = cursor.fetchBatch()) != null; ) {
+            ByteWriter writer = new ByteWriter();
+            codec.encodeBatch(batch, cursor.getPool(), writer);
+            Message page = new Message.ResultPage(
+                    requestId, new Message.EncodedRows(resultIndex, batch.getRowCount(), writer.toByteArray()));
+            if (connection.channel.isWritable()) {
+                connection.sendMessage(page);
+            } else {
+                BlockingWriter.writeAndWait(
+                        connection.channel, FrameEncoder.encodeFrame(page, connection.channel.alloc()));
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package dev.lockstep.gateway.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.feed.FeedSink;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bounded buffer between a feed and a socket. Events queue by reference, so their shared bytes are copied only as
+ * the socket takes them, and events that queue up leave in one system call.
+ */
+public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter implements FeedSink {
+    private static final long MAX_QUEUED_BYTES = 4 << 20;
+    /** The limit for each sink while all sinks together hold more than {@link #SHARED_BUDGET_BYTES}. */
+    private static final long GUARANTEED_QUEUED_BYTES = 32 << 10;
+
+    private static final long SHARED_BUDGET_BYTES = 256 << 20;
+    private static final int EVENT_OVERHEAD_BYTES = 160;
+    private static final int WRITE_BYTES = 64 << 10;
+    private static final ThreadLocal<ByteWriter> WRITERS = ThreadLocal.withInitial(ByteWriter::new);
+
+    private record Item(Consumer<ByteWriter> encoder, long sizeBytes) {}
+
+    protected final Channel channel;
+
+    private final AtomicLong sharedQueuedBytes;
+    private final Queue<Item> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+    private final AtomicBoolean needsResume = new AtomicBoolean();
+    private final Runnable drainTask = this::drainQueue;
+    private FeedService.@Nullable Feed feed;
+    private boolean hasEnded;
+
+    protected ChannelFeedSink(Channel channel, AtomicLong sharedQueuedBytes) {
+        this.channel = channel;
+        this.sharedQueuedBytes = sharedQueuedBytes;
+    }
+
+    /** Opens the feed, which lasts until the channel closes. Call it on the channel's event loop. */
+    public final void openFeed(FeedService service, FeedRequest request) {
+        FeedService.Feed opened = service.openFeed(request, this);
+        feed = opened;
+        channel.pipeline().addLast(this);
+        channel.closeFuture().addListener(_ -> {
+            opened.close();
+            scheduleDrain();
+        });
+    }
+
+    // The encoding methods run on the channel's event loop.
+    protected abstract void encodeStart(ByteWriter writer);
+
+    /** Encodes an event. A {@link LockstepException} ends the feed. */
+    protected abstract void encodeEvent(FeedEvent event, ByteWriter writer);
+
+    protected abstract void encodeFailure(LockstepException failure, ByteWriter writer);
+
+    /** Ends the connection after what has been written. */
+    protected abstract void closeChannel();
+
+    @Override
+    public final boolean isWritable() {
+        if (hasCapacity(1)) {
+            return true;
+        }
+        needsResume.set(true);
+        scheduleDrain();
+        return false;
+    }
+
+    @Override
+    public final void handleStart() {
+        enqueueItem(new Item(this::encodeStart, 0));
+    }
+
+    @Override
+    public final void handleEvent(FeedEvent event) {
+        long sizeBytes = event.getSizeBytes();
+        if (sizeBytes <= WRITE_BYTES || event.parts().size() == 1) {
+            enqueueItem(new Item(writer -> encodeEvent(event, writer), sizeBytes + EVENT_OVERHEAD_BYTES));
+            return;
+        }
+        for (FeedEvent.Part part : event.parts()) {
+            handleEvent(new FeedEvent(
+                    event.timestamp(), event.isSnapshot(), false, event.isResumable(), List.of(part), List.of()));
+        }
+        if (event.isComplete()) {
+            handleEvent(new FeedEvent(
+                    event.timestamp(), event.isSnapshot(), true, event.isResumable(), List.of(), event.errors()));
+        }
+    }
+
+    @Override
+    public final void handleFailure(LockstepException failure) {
+        enqueueItem(new Item(
+                _ -> {
+                    throw failure;
+                },
+                0));
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable()) {
+            scheduleDrain();
+        }
+    }
+
+    /** A blocked feed resumes at half of the limit, so that it reads history in large steps. */
+    private boolean hasCapacity(int divisor) {
+        long sizeBytes = queuedBytes.get() * divisor;
+        return sizeBytes < GUARANTEED_QUEUED_BYTES
+                || (sizeBytes < MAX_QUEUED_BYTES && sharedQueuedBytes.get() < SHARED_BUDGET_BYTES);
+    }
+
+    private void enqueueItem(Item item) {
+        queuedBytes.addAndGet(item.sizeBytes());
+        sharedQueuedBytes.addAndGet(item.sizeBytes());
+        queue.add(item);
+        scheduleDrain();
+    }
+
+    private void scheduleDrain() {
+        if (isDrainScheduled.compareAndSet(false, true) && !channel.eventLoop().isShuttingDown()) {
+            channel.eventLoop().execute(drainTask);
+        }
+    }
+
+    private void drainQueue() {
+        isDrainScheduled.set(false);
+        boolean isDiscarding = hasEnded || !channel.isActive();
+        if (isDiscarding || channel.isWritable()) {
+            writeItems(isDiscarding);
+            if (!queue.isEmpty()) {
+                scheduleDrain();
+            }
+        }
+        if (needsResume.get() && hasCapacity(2) && needsResume.compareAndSet(true, false)) {
+            requireNonNull(feed).resume();
+        }
+    }
+
+    private void writeItems(boolean isDiscarding) {
+        ByteWriter writer = WRITERS.get();
+        writer.clear();
+        for (Item item; writer.getSize() < WRITE_BYTES && (item = queue.poll()) != null; ) {
+            queuedBytes.addAndGet(-item.sizeBytes());
+            sharedQueuedBytes.addAndGet(-item.sizeBytes());
+            if (!isDiscarding && !hasEnded) {
+                encodeItem(item, writer);
+            }
+        }
+        if (writer.getSize() > 0) {
+            channel.writeAndFlush(
+                    channel.alloc().ioBuffer(writer.getSize()).writeBytes(writer.getArray(), 0, writer.getSize()),
+                    channel.voidPromise());
+        }
+        if (hasEnded && !isDiscarding) {
+            requireNonNull(feed).close();
+            closeChannel();
+        }
+    }
+
+    private void encodeItem(Item item, ByteWriter writer) {
+        try {
+            item.encoder().accept(writer);
+        } catch (LockstepException failure) {
+            hasEnded = true;
+            encodeFailure(failure, writer);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.lockstep.gateway.connection;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.StatementResult;
+import dev.lockstep.query.TransactionStatus;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the connections of both ports share.
+ *
+ * @param requestPermits bounds the SQL requests in progress
+ * @param queuedFeedBytes the bytes that wait in all feeds' buffers
+ */
+public record ConnectionContext(Gateway gateway, Semaphore requestPermits, AtomicLong queuedFeedBytes) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionContext.class);
+    private static final int MAX_CONCURRENT_REQUESTS = 4096;
+
+    public ConnectionContext(Gateway gateway) {
+        this(gateway, new Semaphore(MAX_CONCURRENT_REQUESTS), new AtomicLong());
+    }
+
+    /** Takes a request permit, which the caller releases, or throws OVERLOADED. */
+    public void acquireRequestPermit() {
+        if (!requestPermits.tryAcquire()) {
+            throw LockstepException.format(
+                    ErrorCode.OVERLOADED,
+                    "the gateway is running its limit of %d requests; retry later",
+                    MAX_CONCURRENT_REQUESTS);
+        }
+    }
+
+    /** Runs a script, and returns the timestamp at which it committed or read. */
+    public static long executeScript(SqlSession session, String sql, Consumer<StatementResult.Rows> handler) {
+        session.executeScript(sql, handler);
+        if (session.getTransactionStatus() != TransactionStatus.IDLE) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the script ends inside a transaction block, which is rolled back; add COMMIT");
+        }
+        return Math.max(session.getLastCommitTimestamp(), session.getLastReadTimestamp());
+    }
+
+    /** Converts the failure of a request for its client, and logs it if it is the gateway's fault. */
+    public static LockstepException describeFailure(Throwable cause) {
+        LockstepException failure = LockstepException.from(cause);
+        if (failure.getCode().getCategory() == ErrorCode.Category.INTERNAL) {
+            LOGGER.error("a request failed", cause);
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,128 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.worker.rpc.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Checks a feed request and positions its subscriber. Thread-safe; a subscriber is touched by one stage at a time. */
+final class Admission {
+    static final int MAX_VIEW_COUNT = 1024;
+    static final long MAX_INTERVAL_MILLIS = 3_600_000;
+
+    private final FeedSource source;
+
+    Admission(FeedSource source) {
+        this.source = source;
+    }
+
+    /** Throws unless the request's views exist in catalog and its user may read them. */
+    static void checkAccess(FeedRequest request, Catalog catalog) {
+        CatalogUser user = Authenticator.requireUser(catalog, request.userName());
+        for (FeedView view : request.views()) {
+            if (catalog.findRelation(view.id()) == null) {
+                throw LockstepException.format(ErrorCode.VIEW_DROPPED, "view \"%s\" was dropped", view.name());
+            }
+            catalog.checkGrant(user, new Grant(Privilege.READ, view.id()));
+        }
+    }
+
+    /** Sets the subscriber's cursors, and returns the errors of its views there. */
+    CompletableFuture<List<FeedEvent.ViewError>> admitSubscriber(Subscriber subscriber) {
+        return source.acquireStrictSnapshot().thenCompose(snapshot -> {
+            checkRequest(subscriber, snapshot);
+            Long afterTimestamp = subscriber.request.afterTimestamp();
+            subscriber.setCursor(afterTimestamp == null ? snapshot.timestamp() : afterTimestamp);
+            List<CompletableFuture<Optional<FeedEvent.ViewError>>> errors = IntStream.range(0, subscriber.views.size())
+                    .mapToObj(viewIndex -> positionView(subscriber, viewIndex))
+                    .toList();
+            return Futures.collectAll(errors)
+                    .thenCompose(_ -> checkRetention(subscriber, snapshot))
+                    .thenApply(_ -> errors.stream()
+                            .flatMap(error -> error.join().stream())
+                            .toList());
+        });
+    }
+
+    private static void checkRequest(Subscriber subscriber, Snapshot snapshot) {
+        FeedRequest request = subscriber.request;
+        if (request.views().isEmpty() || request.views().size() > MAX_VIEW_COUNT) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a feed has 1 to %d views, not %d",
+                    MAX_VIEW_COUNT,
+                    request.views().size());
+        }
+        if (subscriber.getViewIds().size() < request.views().size()) {
+            throw new LockstepException(ErrorCode.INVALID_REQUEST, "a feed names each view only once");
+        }
+        if (request.minIntervalMillis() < 0 || request.minIntervalMillis() > MAX_INTERVAL_MILLIS) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "min_interval_ms=%d is not in [0, %d]",
+                    request.minIntervalMillis(),
+                    MAX_INTERVAL_MILLIS);
+        }
+        if (request.afterTimestamp() != null
+                && (request.afterTimestamp() < 0 || request.afterTimestamp() > snapshot.timestamp())) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "cursor=%d is not in [0, %d], the timestamps so far",
+                    request.afterTimestamp(),
+                    snapshot.timestamp());
+        }
+        checkAccess(request, snapshot.catalog());
+    }
+
+    private CompletableFuture<Optional<FeedEvent.ViewError>> positionView(Subscriber subscriber, int viewIndex) {
+        FeedView view = subscriber.views.get(viewIndex);
+        boolean isResuming = subscriber.request.afterTimestamp() != null;
+        return source.getViewState(view.id(), subscriber.cursor).thenCompose(state -> {
+            if (!state.isActive()) {
+                throw isResuming
+                        ? createBeforeCreationError(view, subscriber.cursor)
+                        : LockstepException.format(
+                                ErrorCode.UNAVAILABLE, "view \"%s\" is still backfilling", view.name());
+            }
+            Optional<FeedEvent.ViewError> error = Optional.ofNullable(state.error())
+                    .map(cause -> new FeedEvent.ViewError(viewIndex, cause.code(), cause.getMessage()));
+            if (error.isEmpty() || !isResuming) {
+                return CompletableFuture.completedFuture(error);
+            }
+            return source.findLastGoodTimestamp(view.id(), subscriber.cursor).thenApply(timestamp -> {
+                subscriber.viewCursors[viewIndex] = timestamp;
+                return error;
+            });
+        });
+    }
+
+    /** Asks the workers only if a cursor is old enough to be in doubt, since an outage extends the retention. */
+    private CompletableFuture<?> checkRetention(Subscriber subscriber, Snapshot snapshot) {
+        long startTimestamp = subscriber.getStartTimestamp();
+        boolean isInDoubt = subscriber.views.stream()
+                .anyMatch(view -> snapshot.catalog().getRelation(view.id()) instanceof CatalogView definition
+                        && snapshot.timestamp() - startTimestamp
+                                > definition.historyRetention().toMillis());
+        return isInDoubt
+                ? source.readHistory(subscriber.getViewIds(), startTimestamp, 1)
+                : CompletableFuture.completedFuture(List.of());
+    }
+
+    private static LockstepException createBeforeCreationError(FeedView view, long cursor) {
+        return LockstepException.format(
+                ErrorCode.CURSOR_EXPIRED, "cursor=%d is from before view \"%s\" was created", cursor, view.name());
+    }
+}

@@ -1,0 +1,155 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.gateway.read.RowPage;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The {@link DeltaBuffer}s of one {@link FanOut}, with the routers that fill them and the pool of their values. */
+final class BufferSet {
+    private static final long MIN_SWEEP_BYTES = 1 << 20;
+    private static final int MAX_RETAINED_CAPACITY = 1 << 18;
+
+    private final ValuePool pool = new ValuePool();
+    private final Consolidator consolidator = new Consolidator();
+    private final DeltaCodec deltaCodec = new DeltaCodec();
+    private final Int2ObjectOpenHashMap<ViewRouter> routersByViewId = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Batch> scratchByColumnCount = new Int2ObjectOpenHashMap<>();
+    private long sweepThresholdBytes = MIN_SWEEP_BYTES;
+
+    IntSet getViewIds() {
+        return routersByViewId.keySet();
+    }
+
+    /** Returns a buffer for the view at viewIndex, shared with other subscribers in the same position if possible. */
+    DeltaBuffer acquireBuffer(Subscriber subscriber, int viewIndex) {
+        Topic topic = getTopic(subscriber.views.get(viewIndex));
+        long intervalMillis = subscriber.request.minIntervalMillis();
+        long startTimestamp = subscriber.viewCursors[viewIndex];
+        List<byte[]> snapshot = subscriber.withheldSnapshots.get(viewIndex);
+        if (snapshot == null && startTimestamp == subscriber.cursor) {
+            return acquireShared(topic, intervalMillis, startTimestamp);
+        }
+        DeltaBuffer buffer = addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, false));
+        if (snapshot != null) {
+            new RowPage(snapshot, null).appendTo(buffer.getRows(), pool);
+        }
+        buffer.subscriberCount++;
+        return buffer;
+    }
+
+    /** Returns the buffer to use after buffer was reset, which merges subscribers that have reached one position. */
+    DeltaBuffer mergeBuffer(DeltaBuffer buffer) {
+        if (buffer.topic.buffers.getFirst() == buffer) {
+            return buffer;
+        }
+        DeltaBuffer merged = acquireShared(buffer.topic, buffer.intervalMillis, buffer.startTimestamp);
+        releaseBuffer(buffer);
+        return merged;
+    }
+
+    /** Takes over a buffer, with its rows and subscribers, from a set that is being discarded. */
+    DeltaBuffer importBuffer(DeltaBuffer source, BufferSet sourceSet) {
+        Topic topic = getTopic(source.topic.view);
+        topic.filterError = source.topic.filterError == null ? topic.filterError : source.topic.filterError;
+        DeltaBuffer buffer =
+                addBuffer(new DeltaBuffer(topic, source.intervalMillis, source.startTimestamp, source.isShared));
+        buffer.importRows(source, sourceSet.pool, pool);
+        buffer.subscriberCount = source.subscriberCount;
+        return buffer;
+    }
+
+    void releaseBuffer(DeltaBuffer buffer) {
+        Topic topic = buffer.topic;
+        if (--buffer.subscriberCount == 0 && topic.buffers.remove(buffer) && topic.buffers.isEmpty()) {
+            ViewRouter router = routersByViewId.get(topic.view.id());
+            router.removeTopic(topic);
+            if (router.isEmpty()) {
+                routersByViewId.remove(topic.view.id());
+            }
+        }
+    }
+
+    /** Decodes each delta that has a subscriber, once, and adds its rows to the buffers. */
+    void appendDeltas(CompletedTimestamp completed) {
+        for (ViewDelta delta : completed.deltas()) {
+            ViewRouter router = routersByViewId.get(delta.viewId());
+            if (router != null) {
+                Batch rows = getScratch(router.getColumnCount());
+                deltaCodec.decode(new ByteReader(delta.bytes()), rows, pool);
+                router.routeRows(completed.timestamp(), rows);
+            }
+        }
+        if (pool.getSizeBytes() > sweepThresholdBytes) {
+            sweepPool();
+        }
+    }
+
+    List<EncodedRows> encodeRows(DeltaBuffer buffer, FeedFormat format, long timestamp) {
+        return buffer.encodeRows(format, timestamp, pool, consolidator);
+    }
+
+    private Topic getTopic(FeedView view) {
+        return routersByViewId
+                .computeIfAbsent(view.id(), (int _) -> new ViewRouter(pool, consolidator))
+                .getOrCreateTopic(view);
+    }
+
+    private static DeltaBuffer acquireShared(Topic topic, long intervalMillis, long startTimestamp) {
+        DeltaBuffer shared = null;
+        for (int index = 0; shared == null && index < topic.buffers.size(); index++) {
+            DeltaBuffer buffer = topic.buffers.get(index);
+            if (buffer.isShared && buffer.intervalMillis == intervalMillis && buffer.startTimestamp == startTimestamp) {
+                shared = buffer;
+            }
+        }
+        shared = shared != null ? shared : addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, true));
+        shared.subscriberCount++;
+        return shared;
+    }
+
+    private static DeltaBuffer addBuffer(DeltaBuffer buffer) {
+        buffer.topic.buffers.add(buffer);
+        return buffer;
+    }
+
+    private Batch getScratch(int columnCount) {
+        Batch scratch = scratchByColumnCount.get(columnCount);
+        if (scratch == null || scratch.getWeights().length > MAX_RETAINED_CAPACITY) {
+            scratch = new Batch(columnCount);
+            scratchByColumnCount.put(columnCount, scratch);
+        }
+        scratch.clear();
+        return scratch;
+    }
+
+    /** Buffers hold no references, which would cost every row; they are marked only around an occasional sweep. */
+    private void sweepPool() {
+        forEachBufferedWord(pool::retain);
+        pool.sweep();
+        forEachBufferedWord(pool::release);
+        sweepThresholdBytes = MIN_SWEEP_BYTES + 2 * pool.getSizeBytes();
+    }
+
+    private void forEachBufferedWord(LongConsumer action) {
+        routersByViewId.values().stream()
+                .flatMap(router -> router.getTopics().stream())
+                .flatMap(topic -> topic.buffers.stream())
+                .map(DeltaBuffer::getRows)
+                .forEach(rows -> {
+                    for (long[] column : rows.getColumns()) {
+                        Arrays.stream(column, 0, rows.getRowCount()).forEach(action);
+                    }
+                });
+    }
+}

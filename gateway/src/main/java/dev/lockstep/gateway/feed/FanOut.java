@@ -1,0 +1,216 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribers that consume one sequence of timestamps together: the live one, or a stretch of history. It is owned by
+ * one thread at a time.
+ *
+ * <p>Invariant: the buffer of a subscriber's view i holds the sum of that view's filtered deltas in {@code
+ * (viewCursors[i], position]}. Subscribers with the same interval get their events at the same timestamps, so that
+ * they share buffers.
+ */
+final class FanOut {
+    /** In history, merged events are spaced ever more widely, up to this, because only the last one matters. */
+    private static final long MAX_CATCH_UP_SPACING_MILLIS = 8000;
+
+    private record Member(Subscriber subscriber, DeltaBuffer[] buffers) {}
+
+    /** The subscribers with one interval. */
+    private static final class Cohort {
+        final long intervalMillis;
+        final List<Member> members = new ArrayList<>();
+        long lastEventTimestamp;
+        long catchUpSpacingMillis;
+
+        Cohort(long intervalMillis) {
+            this.intervalMillis = intervalMillis;
+        }
+    }
+
+    private final BufferSet buffers = new BufferSet();
+    /** Shorter intervals come first, since they are the more latency-sensitive. */
+    private final SortedMap<Long, Cohort> cohortsByInterval = new TreeMap<>();
+
+    private final Consumer<Subscriber> blockedHandler;
+    private List<ViewError> errors = List.of();
+    private long position;
+
+    /** Passes a subscriber whose sink is full to blockedHandler, and forgets it. */
+    FanOut(long position, Consumer<Subscriber> blockedHandler) {
+        this.position = position;
+        this.blockedHandler = blockedHandler;
+    }
+
+    /** Returns the last timestamp that was applied. */
+    long getPosition() {
+        return position;
+    }
+
+    IntSet getViewIds() {
+        return buffers.getViewIds();
+    }
+
+    boolean isEmpty() {
+        return cohortsByInterval.isEmpty();
+    }
+
+    /** Adds a subscriber whose start timestamp is not below the position. */
+    void addSubscriber(Subscriber subscriber) {
+        DeltaBuffer[] viewBuffers = new DeltaBuffer[subscriber.views.size()];
+        Arrays.setAll(viewBuffers, viewIndex -> buffers.acquireBuffer(subscriber, viewIndex));
+        addMember(new Member(subscriber, viewBuffers));
+    }
+
+    /** Takes over the subscribers of other, whose position is not below this one's. */
+    void absorb(FanOut other) {
+        IdentityHashMap<DeltaBuffer, DeltaBuffer> imported = new IdentityHashMap<>();
+        for (Cohort cohort : other.cohortsByInterval.values()) {
+            for (Member member : cohort.members) {
+                Arrays.setAll(
+                        member.buffers(),
+                        index -> imported.computeIfAbsent(
+                                member.buffers()[index], buffer -> buffers.importBuffer(buffer, other.buffers)));
+                addMember(member);
+            }
+        }
+    }
+
+    List<Subscriber> getSubscribers() {
+        return cohortsByInterval.values().stream()
+                .flatMap(cohort -> cohort.members.stream())
+                .map(Member::subscriber)
+                .toList();
+    }
+
+    /** Applies the timestamp that follows the position, and delivers the events that are due. */
+    void applyTimestamp(CompletedTimestamp completed, boolean isLive) {
+        flushBeforeNewErrors(completed.errors());
+        buffers.appendDeltas(completed);
+        position = completed.timestamp();
+        errors = completed.errors();
+        for (Cohort cohort : cohortsByInterval.values()) {
+            long spacingMillis = Math.max(cohort.intervalMillis, isLive ? 0 : cohort.catchUpSpacingMillis);
+            if (position - cohort.lastEventTimestamp >= spacingMillis) {
+                cohort.lastEventTimestamp = position;
+                cohort.catchUpSpacingMillis = Math.min(MAX_CATCH_UP_SPACING_MILLIS, 2 * spacingMillis);
+                flushCohort(cohort, Math.max(1, cohort.intervalMillis));
+            }
+        }
+        cohortsByInterval.values().removeIf(cohort -> cohort.members.isEmpty());
+    }
+
+    private void addMember(Member member) {
+        cohortsByInterval
+                .computeIfAbsent(member.subscriber().request.minIntervalMillis(), Cohort::new)
+                .members
+                .add(member);
+    }
+
+    /**
+     * Ends an interval early, at the last timestamp before one of its views enters an error. A subscriber that resumes
+     * during the error is then known to hold the view as of that timestamp.
+     */
+    private void flushBeforeNewErrors(List<ViewError> nextErrors) {
+        for (ViewError error : nextErrors) {
+            if (findError(error.viewId()) == null && getViewIds().contains(error.viewId())) {
+                for (Cohort cohort : cohortsByInterval.values()) {
+                    if (cohort.members.stream()
+                            .anyMatch(member -> member.subscriber().getViewIds().contains(error.viewId()))) {
+                        flushCohort(cohort, 1);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Delivers an event to each member whose cursor is at least minDistanceMillis below the position. */
+    private void flushCohort(Cohort cohort, long minDistanceMillis) {
+        List<Member> flushed = new ArrayList<>(cohort.members.size());
+        cohort.members.removeIf(member -> {
+            boolean isDue = position - member.subscriber().cursor >= minDistanceMillis;
+            if (removeIfEnded(member, isDue)) {
+                return true;
+            }
+            if (isDue) {
+                deliverEvent(member);
+                flushed.add(member);
+            }
+            return false;
+        });
+        flushed.forEach(this::resetDeliveredBuffers);
+    }
+
+    private boolean removeIfEnded(Member member, boolean isDue) {
+        Subscriber subscriber = member.subscriber();
+        for (DeltaBuffer buffer : member.buffers()) {
+            if (buffer.topic.filterError != null) {
+                subscriber.fail(LockstepException.format(
+                        buffer.topic.filterError,
+                        "the filter of view \"%s\" failed on a row: %s",
+                        buffer.topic.view.name(),
+                        buffer.topic.filterError.getWireName()));
+            }
+        }
+        if (!subscriber.isClosed() && (!isDue || subscriber.isWritable())) {
+            return false;
+        }
+        Arrays.stream(member.buffers()).forEach(buffers::releaseBuffer);
+        if (!subscriber.isClosed()) {
+            blockedHandler.accept(subscriber);
+        }
+        return true;
+    }
+
+    private void deliverEvent(Member member) {
+        Subscriber subscriber = member.subscriber();
+        List<FeedEvent.Part> parts = new ArrayList<>();
+        List<FeedEvent.ViewError> viewErrors = errors.isEmpty() ? List.of() : new ArrayList<>();
+        for (int viewIndex = 0; viewIndex < member.buffers().length; viewIndex++) {
+            DeltaBuffer buffer = member.buffers()[viewIndex];
+            ViewError error = findError(buffer.topic.view.id());
+            if (error != null) {
+                viewErrors.add(new FeedEvent.ViewError(viewIndex, error.code(), error.getMessage()));
+                continue;
+            }
+            for (EncodedRows rows : buffers.encodeRows(buffer, subscriber.format, position)) {
+                parts.add(rows.toPart(viewIndex));
+            }
+            subscriber.viewCursors[viewIndex] = position;
+            subscriber.withheldSnapshots.remove(viewIndex);
+        }
+        subscriber.cursor = position;
+        subscriber.deliverEvent(
+                new FeedEvent(position, false, true, subscriber.withheldSnapshots.isEmpty(), parts, viewErrors));
+    }
+
+    private void resetDeliveredBuffers(Member member) {
+        for (int viewIndex = 0; viewIndex < member.buffers().length; viewIndex++) {
+            if (member.subscriber().viewCursors[viewIndex] == position) {
+                member.buffers()[viewIndex].reset(position);
+                member.buffers()[viewIndex] = buffers.mergeBuffer(member.buffers()[viewIndex]);
+            }
+        }
+    }
+
+    private @Nullable ViewError findError(int viewId) {
+        for (int index = 0; index < errors.size(); index++) {
+            if (errors.get(index).viewId() == viewId) {
+                return errors.get(index);
+            }
+        }
+        return null;
+    }
+}

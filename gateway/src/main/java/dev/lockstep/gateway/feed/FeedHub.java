@@ -1,0 +1,191 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.feed.FeedSink;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * The gateway's feeds. A subscriber passes through {@link Admission}, a {@link SnapshotStream} unless it has a cursor,
+ * and the {@link Dispatcher}. One whose sink is full leaves with nothing but its cursor, and later catches up from
+ * history, so it costs no memory and never delays the others.
+ */
+public final class FeedHub implements FeedService {
+    /** How long the deltas of a view keep arriving after its last subscriber has left. */
+    private static final long VIEW_LINGER_MILLIS = 60_000;
+
+    private static final long MAX_SNAPSHOT_WAIT_MILLIS = 500;
+    /** A gateway this far behind skips live timestamps, which then come from history, instead of queueing them. */
+    private static final int MAX_QUEUED_TIMESTAMP_COUNT = 256;
+
+    private final FeedContext context;
+    private final Admission admission;
+    private final SnapshotPages snapshotPages;
+    private final Dispatcher dispatcher;
+    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final Map<Subscriber, Runnable> blockedSubscribers = new HashMap<>();
+    private final List<Subscriber> snapshotQueue = new ArrayList<>();
+    private final Set<Integer> liveViewIds = new TreeSet<>();
+    private final AtomicInteger queuedTimestampCount = new AtomicInteger();
+    private final Counter blockCounter;
+    private long snapshotQueueSinceMillis;
+    private long viewsPrunedMillis;
+    /** The views that had a subscriber at the last pruning. */
+    private Set<Integer> recentViewIds = new HashSet<>();
+
+    public FeedHub(Environment environment, FeedSource source) {
+        context = new FeedContext(environment, source, environment.createComputeExecutor("feed-live"));
+        admission = new Admission(source);
+        snapshotPages = new SnapshotPages(context);
+        dispatcher = new Dispatcher(context, this::runWhenWritable);
+        MeterRegistry metrics = environment.getMetrics();
+        metrics.gaugeCollectionSize("lockstep.gateway.subscribers", Tags.empty(), subscribers);
+        metrics.gaugeMapSize("lockstep.gateway.subscribers.blocked", Tags.empty(), blockedSubscribers);
+        blockCounter = metrics.counter("lockstep.gateway.subscriber.blocks");
+    }
+
+    @Override
+    public Feed openFeed(FeedRequest request, FeedSink sink) {
+        Subscriber subscriber = new Subscriber(request, sink);
+        context.liveExecutor().execute(() -> addSubscriber(subscriber));
+        return new Feed() {
+            @Override
+            public void resume() {
+                context.liveExecutor().execute(() -> resumeSubscriber(subscriber));
+            }
+
+            @Override
+            public void close() {
+                subscriber.close();
+                context.liveExecutor().execute(() -> {
+                    subscribers.remove(subscriber);
+                    blockedSubscribers.remove(subscriber);
+                });
+            }
+        };
+    }
+
+    /** Delivers the next live timestamp. The catalog that is active at it has been passed to {@link #applyCatalog}. */
+    public void publishTimestamp(CompletedTimestamp completed) {
+        if (queuedTimestampCount.get() < MAX_QUEUED_TIMESTAMP_COUNT) {
+            queuedTimestampCount.incrementAndGet();
+            context.liveExecutor().execute(() -> {
+                queuedTimestampCount.decrementAndGet();
+                dispatcher.publishTimestamp(completed);
+                startSnapshots();
+                pruneViews();
+            });
+        }
+    }
+
+    /** Ends the feeds whose view was dropped or whose user has lost access. */
+    public void applyCatalog(Catalog catalog) {
+        context.liveExecutor().execute(() -> subscribers.forEach(subscriber -> checkAccess(subscriber, catalog)));
+    }
+
+    private static void checkAccess(Subscriber subscriber, Catalog catalog) {
+        try {
+            Admission.checkAccess(subscriber.request, catalog);
+        } catch (LockstepException refusal) {
+            subscriber.fail(refusal);
+        }
+    }
+
+    private void addSubscriber(Subscriber subscriber) {
+        subscribers.add(subscriber);
+        if (subscriber.request.afterTimestamp() != null) {
+            admitSubscriber(subscriber, _ -> dispatcher.addSubscriber(subscriber));
+        } else {
+            snapshotQueueSinceMillis =
+                    snapshotQueue.isEmpty() ? context.getMonotonicMillis() : snapshotQueueSinceMillis;
+            snapshotQueue.add(subscriber);
+            startSnapshots();
+        }
+    }
+
+    /** While snapshot reads are queueing, newcomers wait, so that they get one timestamp and share its pages. */
+    private void startSnapshots() {
+        if (snapshotPages.isSaturated()
+                && context.getMonotonicMillis() - snapshotQueueSinceMillis < MAX_SNAPSHOT_WAIT_MILLIS) {
+            return;
+        }
+        for (Subscriber subscriber : snapshotQueue) {
+            admitSubscriber(
+                    subscriber,
+                    errors -> new SnapshotStream(
+                                    context,
+                                    snapshotPages,
+                                    subscriber,
+                                    errors,
+                                    this::runWhenWritable,
+                                    () -> dispatcher.addSubscriber(subscriber))
+                            .start());
+        }
+        snapshotQueue.clear();
+    }
+
+    private void admitSubscriber(Subscriber subscriber, Consumer<List<FeedEvent.ViewError>> continuation) {
+        context.whenComplete(
+                admission.admitSubscriber(subscriber),
+                errors -> {
+                    if (liveViewIds.addAll(subscriber.getViewIds())) {
+                        context.source().setLiveViews(new TreeSet<>(liveViewIds));
+                    }
+                    subscriber.start();
+                    continuation.accept(errors);
+                },
+                subscriber::fail);
+    }
+
+    private void runWhenWritable(Subscriber subscriber, Runnable continuation) {
+        if (subscriber.isClosed()) {
+            return;
+        }
+        if (subscriber.isWritable()) {
+            continuation.run();
+        } else {
+            blockCounter.increment();
+            blockedSubscribers.put(subscriber, continuation);
+        }
+    }
+
+    private void resumeSubscriber(Subscriber subscriber) {
+        Runnable continuation = blockedSubscribers.remove(subscriber);
+        if (continuation != null) {
+            runWhenWritable(subscriber, continuation);
+        }
+    }
+
+    private void pruneViews() {
+        if (context.getMonotonicMillis() - viewsPrunedMillis < VIEW_LINGER_MILLIS) {
+            return;
+        }
+        viewsPrunedMillis = context.getMonotonicMillis();
+        subscribers.removeIf(Subscriber::isClosed);
+        Set<Integer> subscribedIds = new HashSet<>();
+        subscribers.forEach(subscriber -> subscriber.views.forEach(view -> subscribedIds.add(view.id())));
+        Set<Integer> retainedIds = new HashSet<>(subscribedIds);
+        retainedIds.addAll(recentViewIds);
+        recentViewIds = subscribedIds;
+        if (liveViewIds.retainAll(retainedIds)) {
+            context.source().setLiveViews(new TreeSet<>(liveViewIds));
+        }
+    }
+}

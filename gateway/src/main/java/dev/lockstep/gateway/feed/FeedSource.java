@@ -1,0 +1,31 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.gateway.read.RowPage;
+import dev.lockstep.gateway.read.ViewState;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What feeds read from the cluster. Methods are thread-safe, and their futures complete on any thread. */
+public interface FeedSource {
+    /** Asks for the deltas of these views in later live timestamps. */
+    void setLiveViews(Set<Integer> viewIds);
+
+    /** Returns a strict timestamp with its catalog. */
+    CompletableFuture<Snapshot> acquireStrictSnapshot();
+
+    /** Returns consecutive timestamps after afterTimestamp, possibly none; fails with CURSOR_EXPIRED. */
+    CompletableFuture<List<CompletedTimestamp>> readHistory(Set<Integer> viewIds, long afterTimestamp, int maxBytes);
+
+    /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
+    CompletableFuture<ViewState> getViewState(int viewId, long timestamp);
+
+    /** Returns the last timestamp at which a view that is in error at timestamp was not; fails with CURSOR_EXPIRED. */
+    CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp);
+
+    /** Reads the first page of the rows that pass the view's filter, whether or not the view is in error. */
+    CompletableFuture<RowPage> readSnapshot(FeedView view, long timestamp);
+}

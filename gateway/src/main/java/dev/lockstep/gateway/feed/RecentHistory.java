@@ -1,0 +1,59 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.worker.output.CompletedTimestamp;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The last few seconds of live timestamps, from which subscribers that are slightly behind catch up. */
+final class RecentHistory {
+    static final long WINDOW_MILLIS = 3000;
+
+    private static final long MAX_SIZE_BYTES = 128 << 20;
+
+    private final Deque<CompletedTimestamp> timestamps = new ArrayDeque<>();
+    private long sizeBytes;
+
+    void addTimestamp(CompletedTimestamp completed) {
+        if (!timestamps.isEmpty() && timestamps.getLast().timestamp() != completed.previousTimestamp()) {
+            timestamps.clear();
+            sizeBytes = 0;
+        }
+        timestamps.add(completed);
+        sizeBytes += completed.getSizeBytes();
+        while (timestamps.size() > 1
+                && (sizeBytes > MAX_SIZE_BYTES
+                        || timestamps.getFirst().timestamp() < completed.timestamp() - WINDOW_MILLIS)) {
+            sizeBytes -= timestamps.remove().getSizeBytes();
+        }
+    }
+
+    /** Returns whether the newest timestamp has the deltas of all these views. */
+    boolean isLive(IntSet viewIds) {
+        return !timestamps.isEmpty() && coversViews(timestamps.getLast(), viewIds);
+    }
+
+    /** Returns all timestamps after afterTimestamp, or null unless they are held with the deltas of these views. */
+    @Nullable
+    List<CompletedTimestamp> findTimestamps(long afterTimestamp, IntSet viewIds) {
+        if (timestamps.isEmpty() || timestamps.getFirst().previousTimestamp() > afterTimestamp) {
+            return null;
+        }
+        List<CompletedTimestamp> found = timestamps.stream()
+                .filter(completed -> completed.timestamp() > afterTimestamp)
+                .toList();
+        return found.stream().allMatch(completed -> coversViews(completed, viewIds)) ? found : null;
+    }
+
+    static boolean coversViews(CompletedTimestamp completed, IntSet viewIds) {
+        for (IntIterator iterator = viewIds.iterator(); iterator.hasNext(); ) {
+            if (!completed.views().contains(iterator.nextInt())) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,106 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.read.RowPage;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Sends one subscriber the snapshot at its cursor, view by view and page by page, at the pace of its sink. The rows of
+ * a view in error are withheld in memory for the first good event. Confined to the live thread.
+ */
+final class SnapshotStream {
+    private static final long MAX_WITHHELD_BYTES = 16 << 20;
+
+    private final FeedContext context;
+    private final SnapshotPages pages;
+    private final Subscriber subscriber;
+    private final BiConsumer<Subscriber, Runnable> writabilityWaiter;
+    private final List<FeedEvent.ViewError> errors;
+    private final Runnable completionHandler;
+    private long withheldBytes;
+
+    SnapshotStream(
+            FeedContext context,
+            SnapshotPages pages,
+            Subscriber subscriber,
+            List<FeedEvent.ViewError> errors,
+            BiConsumer<Subscriber, Runnable> writabilityWaiter,
+            Runnable completionHandler) {
+        this.context = context;
+        this.pages = pages;
+        this.subscriber = subscriber;
+        this.errors = errors;
+        this.writabilityWaiter = writabilityWaiter;
+        this.completionHandler = completionHandler;
+        errors.forEach(error -> subscriber.withheldSnapshots.put(error.viewIndex(), new ArrayList<>()));
+    }
+
+    void start() {
+        sendView(0);
+    }
+
+    private void sendView(int viewIndex) {
+        if (viewIndex < subscriber.views.size()) {
+            sendPage(
+                    viewIndex,
+                    0,
+                    () -> context.source().readSnapshot(subscriber.views.get(viewIndex), subscriber.cursor));
+        } else {
+            subscriber.deliverEvent(new FeedEvent(subscriber.cursor, true, true, errors.isEmpty(), List.of(), errors));
+            completionHandler.run();
+        }
+    }
+
+    private void sendPage(int viewIndex, int pageIndex, Supplier<CompletableFuture<RowPage>> reader) {
+        FeedFormat format =
+                subscriber.withheldSnapshots.containsKey(viewIndex) ? ColumnarFormat.INSTANCE : subscriber.format;
+        var key = new SnapshotPages.Key(subscriber.views.get(viewIndex), format, subscriber.cursor, pageIndex);
+        writabilityWaiter.accept(
+                subscriber,
+                () -> context.whenComplete(
+                        pages.getPage(key, reader),
+                        page -> {
+                            deliverParts(viewIndex, page.parts());
+                            if (page.nextPage() != null) {
+                                sendPage(viewIndex, pageIndex + 1, page.nextPage());
+                            } else {
+                                sendView(viewIndex + 1);
+                            }
+                        },
+                        subscriber::fail));
+    }
+
+    private void deliverParts(int viewIndex, List<EncodedRows> parts) {
+        List<byte[]> withheld = subscriber.withheldSnapshots.get(viewIndex);
+        if (withheld != null) {
+            parts.forEach(part -> withholdRows(viewIndex, withheld, part.bytes()));
+        } else if (!parts.isEmpty()) {
+            subscriber.deliverEvent(new FeedEvent(
+                    subscriber.cursor,
+                    true,
+                    false,
+                    errors.isEmpty(),
+                    parts.stream().map(part -> part.toPart(viewIndex)).toList(),
+                    List.of()));
+        }
+    }
+
+    private void withholdRows(int viewIndex, List<byte[]> withheld, byte[] rows) {
+        withheld.add(rows);
+        withheldBytes += rows.length;
+        if (withheldBytes > MAX_WITHHELD_BYTES) {
+            subscriber.fail(LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "view \"%s\" is in error, and its withheld snapshot exceeds %d bytes; subscribe once it is corrected",
+                    subscriber.views.get(viewIndex).name(),
+                    MAX_WITHHELD_BYTES));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedSink;
+import dev.lockstep.query.feed.FeedView;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * One feed and its position. One stage owns a subscriber at a time (admission, snapshot, a {@link FanOut}, or the
+ * hub's queues), but any thread may end it.
+ *
+ * <p>Invariant: the sink has received exactly the changes of view i through {@code viewCursors[i]}, apart from a
+ * withheld snapshot. That equals the cursor unless the view was in error at the cursor.
+ */
+final class Subscriber {
+    final FeedRequest request;
+    final List<FeedView> views;
+    final FeedFormat format;
+    final long[] viewCursors;
+    /** By view index: the snapshot of a view that has been in error since, in {@link ColumnarFormat}. */
+    final Map<Integer, List<byte[]>> withheldSnapshots = new HashMap<>(0);
+
+    long cursor;
+
+    private final FeedSink sink;
+    private volatile boolean isClosed;
+
+    Subscriber(FeedRequest request, FeedSink sink) {
+        this.request = request;
+        this.views = request.views();
+        this.sink = sink;
+        this.format = sink.getFormat();
+        this.viewCursors = new long[views.size()];
+    }
+
+    void setCursor(long timestamp) {
+        cursor = timestamp;
+        Arrays.fill(viewCursors, timestamp);
+    }
+
+    /** Returns the timestamp after which the subscriber needs deltas. */
+    long getStartTimestamp() {
+        long start = cursor;
+        for (long viewCursor : viewCursors) {
+            start = Math.min(start, viewCursor);
+        }
+        return start;
+    }
+
+    Set<Integer> getViewIds() {
+        return views.stream().map(FeedView::id).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    boolean isWritable() {
+        return sink.isWritable();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    synchronized void start() {
+        if (!isClosed) {
+            sink.handleStart();
+        }
+    }
+
+    synchronized void deliverEvent(FeedEvent event) {
+        if (!isClosed) {
+            sink.handleEvent(event);
+        }
+    }
+
+    synchronized void fail(Throwable failure) {
+        if (!isClosed) {
+            isClosed = true;
+            sink.handleFailure(LockstepException.from(failure));
+        }
+    }
+
+    void close() {
+        isClosed = true;
+    }
+}

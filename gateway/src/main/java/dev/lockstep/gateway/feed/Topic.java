@@ -1,0 +1,93 @@
+package dev.lockstep.gateway.feed;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.query.feed.FeedView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A view with a filter. An equality between a column and a constant becomes the topic's key in an index. */
+final class Topic {
+    /** The rows whose column at columnIndex holds word. */
+    record Key(int columnIndex, long word) {}
+
+    final FeedView view;
+    final @Nullable Key key;
+    final List<DeltaBuffer> buffers = new ArrayList<>(1);
+    /** The error that the filter has yielded for some row, which ends the topic's feeds. */
+    @Nullable
+    ErrorCode filterError;
+
+    /** The predicate has a pool of its own, so that its constants are freed with the topic. */
+    private record Residual(Evaluator predicate, ValuePool pool, int[] columnIndexes, long[] row) {}
+
+    private final @Nullable Residual residual;
+
+    Topic(FeedView view, ValuePool pool) {
+        this.view = view;
+        Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
+        List<Expression> conjuncts = Expressions.splitConjuncts(filter);
+        // A fallible conjunct needs no special care: where the key is false, AND discards its error.
+        this.key = conjuncts.stream()
+                .map(conjunct -> findKey(conjunct, pool))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        this.residual = conjuncts.size() > (key == null ? 0 : 1)
+                ? createResidual(filter, view.columns().size())
+                : null;
+    }
+
+    boolean isUnfiltered() {
+        return key == null && residual == null;
+    }
+
+    /** Tests a row that is known to have the topic's key. */
+    boolean matchesRow(Batch rows, int rowIndex, ValuePool pool) {
+        if (residual == null) {
+            return true;
+        }
+        for (int columnIndex : residual.columnIndexes()) {
+            residual.row()[columnIndex] = residual.pool().importWord(rows.getWord(columnIndex, rowIndex), pool);
+        }
+        long result = residual.predicate().evaluate(residual.row());
+        residual.pool().sweep();
+        if (Words.isError(result)) {
+            filterError = Words.toError(result);
+        }
+        return result == Words.TRUE;
+    }
+
+    private static Residual createResidual(Expression filter, int columnCount) {
+        ValuePool pool = new ValuePool();
+        return new Residual(
+                Evaluator.create(filter, pool),
+                pool,
+                Expressions.getReferencedColumns(filter).stream().toArray(),
+                new long[columnCount]);
+    }
+
+    private static @Nullable Key findKey(Expression conjunct, ValuePool pool) {
+        if (!(conjunct instanceof Expression.Call call) || call.function() != ScalarFunction.EQUAL) {
+            return null;
+        }
+        for (int side = 0; side < 2; side++) {
+            if (call.arguments().get(side) instanceof Expression.ColumnReference column
+                    && ConstantFolder.fold(call.arguments().get(1 - side)) instanceof Expression.Literal literal
+                    && literal.value() != null) {
+                return new Key(column.index(), Values.toWord(literal.value(), literal.type(), pool));
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,131 @@
+package dev.lockstep.gateway.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.query.feed.FeedView;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Routes the rows of one view's delta to the buffers of its topics. The cost of a row is one hash lookup for each
+ * indexed column, however many keyed topics there are, plus one evaluation for each topic without a key.
+ */
+final class ViewRouter {
+    /** Most rows have no subscriber, and a sparse table rejects them in one probe. */
+    private static final float INDEX_LOAD_FACTOR = 0.2f;
+
+    private final ValuePool pool;
+    private final Consolidator consolidator;
+    private final Map<Optional<Expression>, Topic> topicsByFilter = new HashMap<>();
+    private final List<Topic> unkeyedTopics = new ArrayList<>();
+    private final Map<Integer, Long2ObjectOpenHashMap<List<Topic>>> indexesByColumn = new TreeMap<>();
+
+    ViewRouter(ValuePool pool, Consolidator consolidator) {
+        this.pool = pool;
+        this.consolidator = consolidator;
+    }
+
+    boolean isEmpty() {
+        return topicsByFilter.isEmpty();
+    }
+
+    int getColumnCount() {
+        return topicsByFilter.values().iterator().next().view.columns().size();
+    }
+
+    /** Returns the topics in no particular order. */
+    Collection<Topic> getTopics() {
+        return topicsByFilter.values();
+    }
+
+    Topic getOrCreateTopic(FeedView view) {
+        return topicsByFilter.computeIfAbsent(
+                Optional.ofNullable(view.filter()), _ -> indexTopic(new Topic(view, pool)));
+    }
+
+    private Topic indexTopic(Topic topic) {
+        if (topic.key == null) {
+            unkeyedTopics.add(topic);
+        } else {
+            pool.retain(topic.key.word());
+            indexesByColumn
+                    .computeIfAbsent(topic.key.columnIndex(), _ -> new Long2ObjectOpenHashMap<>(16, INDEX_LOAD_FACTOR))
+                    .computeIfAbsent(topic.key.word(), (long _) -> new ArrayList<>(1))
+                    .add(topic);
+        }
+        return topic;
+    }
+
+    void removeTopic(Topic topic) {
+        topicsByFilter.remove(Optional.ofNullable(topic.view.filter()));
+        if (topic.key == null) {
+            unkeyedTopics.remove(topic);
+            return;
+        }
+        var index = requireNonNull(indexesByColumn.get(topic.key.columnIndex()));
+        List<Topic> topics = index.get(topic.key.word());
+        topics.remove(topic);
+        if (topics.isEmpty()) {
+            index.remove(topic.key.word());
+        }
+        if (index.isEmpty()) {
+            indexesByColumn.remove(topic.key.columnIndex());
+        }
+        pool.release(topic.key.word());
+    }
+
+    void routeRows(long timestamp, Batch rows) {
+        for (Topic topic : unkeyedTopics) {
+            if (topic.isUnfiltered()) {
+                appendAll(topic, timestamp, rows);
+            } else {
+                for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+                    appendIfMatching(topic, timestamp, rows, rowIndex);
+                }
+            }
+        }
+        indexesByColumn.forEach(
+                (columnIndex, index) -> routeByKey(timestamp, rows, rows.getColumn(columnIndex), index));
+    }
+
+    private void routeByKey(long timestamp, Batch rows, long[] keys, Long2ObjectOpenHashMap<List<Topic>> index) {
+        List<Topic> topics = null;
+        for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+            // The two rows of an update are adjacent and usually have the same key.
+            if (rowIndex == 0 || keys[rowIndex] != keys[rowIndex - 1]) {
+                topics = index.get(keys[rowIndex]);
+            }
+            for (int topicIndex = 0; topics != null && topicIndex < topics.size(); topicIndex++) {
+                appendIfMatching(topics.get(topicIndex), timestamp, rows, rowIndex);
+            }
+        }
+    }
+
+    private void appendAll(Topic topic, long timestamp, Batch rows) {
+        for (DeltaBuffer buffer : topic.buffers) {
+            if (timestamp > buffer.startTimestamp) {
+                buffer.prepareAppend(timestamp, consolidator).appendAll(rows);
+            }
+        }
+    }
+
+    private void appendIfMatching(Topic topic, long timestamp, Batch rows, int rowIndex) {
+        if (topic.matchesRow(rows, rowIndex, pool)) {
+            for (int index = 0; index < topic.buffers.size(); index++) {
+                DeltaBuffer buffer = topic.buffers.get(index);
+                if (timestamp > buffer.startTimestamp) {
+                    buffer.prepareAppend(timestamp, consolidator).appendRow(rows, rowIndex, rows.getWeight(rowIndex));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package dev.lockstep.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.gateway.connection.ChannelFeedSink;
+import dev.lockstep.gateway.json.JsonFeedFormat;
+import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedView;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A feed as server-sent events, one for each timestamp. Each page of a large event is a {@code data} line of its own,
+ * and the event's id then comes last, so that no client can take the cursor of an event that it received in part.
+ */
+final class EventStreamSink extends ChannelFeedSink {
+    private static final String CONTENT_TYPE = "text/event-stream";
+    private static final String RETRY_FIELD = "retry: 250\n";
+    /** Marks the id of an event that is not a cursor. It leaves the numeric value alone. */
+    private static final String NOT_RESUMABLE_PREFIX = "0";
+
+    private final HttpExchange exchange;
+    private final List<FeedView> views;
+    private final byte[][] quotedNames;
+    private final long maxSnapshotRowCount;
+    private long snapshotRowCount;
+    private boolean isInEvent;
+    private boolean isResponseComplete;
+    private int openViewIndex = -1;
+
+    EventStreamSink(
+            HttpExchange exchange, AtomicLong sharedQueuedBytes, List<FeedView> views, long maxSnapshotRowCount) {
+        super(exchange.channel, sharedQueuedBytes);
+        this.exchange = exchange;
+        this.views = views;
+        this.quotedNames =
+                views.stream().map(view -> JsonSupport.encodeValue(view.name())).toArray(byte[][]::new);
+        this.maxSnapshotRowCount = maxSnapshotRowCount;
+    }
+
+    static boolean isResumable(String eventId) {
+        return eventId.length() == 1 || !eventId.startsWith(NOT_RESUMABLE_PREFIX);
+    }
+
+    /** Answers with an empty stream, after which an EventSource reconnects, whereas it gives up on status 503. */
+    static void sendRetry(HttpExchange exchange, LockstepException failure) {
+        exchange.sendResponse(
+                HttpResponseStatus.OK,
+                CONTENT_TYPE,
+                (RETRY_FIELD + ": " + failure.getCode().getWireName() + "\n\n").getBytes(UTF_8));
+    }
+
+    @Override
+    public FeedFormat getFormat() {
+        return JsonFeedFormat.INSTANCE;
+    }
+
+    @Override
+    protected void encodeStart(ByteWriter writer) {
+        exchange.setHeader("x-accel-buffering", "no");
+        exchange.startStream(CONTENT_TYPE);
+        JsonSupport.writeAscii(RETRY_FIELD + "\n", writer);
+    }
+
+    @Override
+    protected void encodeEvent(FeedEvent event, ByteWriter writer) {
+        if (event.isSnapshot()) {
+            countSnapshotRows(event);
+        }
+        boolean isWhole = event.isComplete() && !isInEvent;
+        if (isWhole) {
+            writeId(event, writer);
+        }
+        JsonSupport.writeAscii("data: ", writer);
+        if (!isInEvent) {
+            writeHeader(event, writer);
+        }
+        event.parts().forEach(part -> writePart(part, writer));
+        isInEvent = !event.isComplete();
+        if (event.isComplete()) {
+            closeChanges(writer);
+            writeErrors(event.errors(), writer);
+            JsonSupport.writeAscii("}\n", writer);
+        }
+        if (event.isComplete() && !isWhole) {
+            writeId(event, writer);
+        }
+        writer.writeByte('\n');
+    }
+
+    @Override
+    protected void encodeFailure(LockstepException failure, ByteWriter writer) {
+        if (!exchange.isResponseStarted()) {
+            if (failure.getCode().isRetryable()) {
+                sendRetry(exchange, failure);
+            } else {
+                exchange.sendFailure(failure);
+            }
+            isResponseComplete = true;
+        } else if (!failure.getCode().isRetryable()) {
+            byte[] error = JsonSupport.encodeFailure(failure);
+            JsonSupport.writeAscii("event: error\ndata: ", writer);
+            if (isInEvent) {
+                // The lines already sent belong to this event, so the error becomes a field of their object.
+                closeChanges(writer);
+                error[0] = ',';
+            }
+            JsonSupport.writeAscii("\n\n", writer.writeRaw(error));
+            isInEvent = false;
+        }
+    }
+
+    @Override
+    protected void closeChannel() {
+        channel.writeAndFlush(
+                        isResponseComplete || isInEvent ? Unpooled.EMPTY_BUFFER : LastHttpContent.EMPTY_LAST_CONTENT)
+                .addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private void countSnapshotRows(FeedEvent event) {
+        snapshotRowCount +=
+                event.parts().stream().mapToLong(FeedEvent.Part::rowCount).sum();
+        if (snapshotRowCount > maxSnapshotRowCount) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the snapshot has more than max_snapshot_rows=%d rows; add a filter",
+                    maxSnapshotRowCount);
+        }
+    }
+
+    private static void writeId(FeedEvent event, ByteWriter writer) {
+        JsonSupport.writeAscii(event.isResumable() ? "id: " : "id: " + NOT_RESUMABLE_PREFIX, writer);
+        TextOutput.writeLong(event.timestamp(), writer);
+        writer.writeByte('\n');
+    }
+
+    private void writeHeader(FeedEvent event, ByteWriter writer) {
+        JsonSupport.writeAscii("{\"timestamp\":", writer);
+        TextOutput.writeLong(event.timestamp(), writer);
+        if (event.isSnapshot()) {
+            ObjectNode schemas = JsonSupport.MAPPER.createObjectNode();
+            views.forEach(view -> schemas.set(view.name(), JsonSupport.describeColumns(view.columns())));
+            JsonSupport.writeAscii(",\"snapshot\":true,\"schemas\":", writer);
+            writer.writeRaw(JsonSupport.encodeValue(schemas));
+        }
+        JsonSupport.writeAscii(event.isResumable() ? ",\"changes\":{" : ",\"resumable\":false,\"changes\":{", writer);
+    }
+
+    private void writePart(FeedEvent.Part part, ByteWriter writer) {
+        if (part.viewIndex() == openViewIndex) {
+            writer.writeByte(',');
+        } else {
+            if (openViewIndex >= 0) {
+                writer.writeByte(']').writeByte(',');
+            }
+            writer.writeRaw(quotedNames[part.viewIndex()]).writeByte(':').writeByte('[');
+            openViewIndex = part.viewIndex();
+        }
+        writer.writeRaw(part.bytes());
+    }
+
+    private void closeChanges(ByteWriter writer) {
+        JsonSupport.writeAscii(openViewIndex >= 0 ? "]}" : "}", writer);
+        openViewIndex = -1;
+    }
+
+    private void writeErrors(List<FeedEvent.ViewError> errors, ByteWriter writer) {
+        if (!errors.isEmpty()) {
+            ObjectNode errorsByView = JsonSupport.MAPPER.createObjectNode();
+            errors.forEach(error -> errorsByView.set(
+                    views.get(error.viewIndex()).name(), JsonSupport.describeError(error.code(), error.message())));
+            JsonSupport.writeAscii(",\"errors\":", writer);
+            writer.writeRaw(JsonSupport.encodeValue(errorsByView));
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.lockstep.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Checks a request's origin and credentials, and passes it to its endpoint. */
+final class HttpRouter {
+    private static final long MAX_ANONYMOUS_BODY_BYTES = 1 << 20;
+    private static final String SUBSCRIBE_PATH = "/v1/subscribe";
+
+    @FunctionalInterface
+    private interface Endpoint {
+        void handleRequest(HttpExchange exchange, Principal principal) throws IOException;
+    }
+
+    private record Route(HttpMethod method, Principal.Scope scope, Endpoint endpoint) {}
+
+    private final Gateway gateway;
+    private final OriginPolicy originPolicy;
+    private final HttpAuthentication authentication;
+    private final Map<String, Route> routesByPath;
+
+    HttpRouter(ConnectionContext context, List<String> allowedOrigins, Supplier<String> metricsSource) {
+        gateway = context.gateway();
+        originPolicy = new OriginPolicy(allowedOrigins);
+        authentication = new HttpAuthentication(gateway);
+        TransactionEndpoint transactions = new TransactionEndpoint(gateway);
+        QueryEndpoint queries = new QueryEndpoint(context);
+        routesByPath = Map.of(
+                "/v1/transactions",
+                new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::saveTransactions),
+                TransactionEndpoint.PRODUCERS_PATH,
+                new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::describeProducer),
+                "/v1/query",
+                new Route(HttpMethod.POST, Principal.Scope.READ, queries::runQueries),
+                "/v1/sql",
+                new Route(HttpMethod.POST, Principal.Scope.ALL, queries::runScript),
+                SUBSCRIBE_PATH,
+                new Route(HttpMethod.GET, Principal.Scope.SUBSCRIBE, new SubscribeEndpoint(context)::streamEvents),
+                "/v1/tokens",
+                new Route(HttpMethod.POST, Principal.Scope.PASSWORD, authentication::createToken),
+                "/v1/status",
+                new Route(HttpMethod.GET, Principal.Scope.READ, new StatusEndpoint(gateway)::reportStatus),
+                "/metrics",
+                new Route(
+                        HttpMethod.GET,
+                        Principal.Scope.READ,
+                        (exchange, _) -> exchange.sendResponse(
+                                HttpResponseStatus.OK,
+                                "text/plain; version=0.0.4; charset=utf-8",
+                                metricsSource.get().getBytes(UTF_8))));
+    }
+
+    /** Responds to the request, and returns how much of its unread body is worth skipping to keep the connection. */
+    long routeRequest(HttpExchange exchange) throws IOException {
+        Principal principal = null;
+        String path = "";
+        try {
+            path = exchange.getPath();
+            Route route = routesByPath.get(
+                    path.startsWith(TransactionEndpoint.PRODUCERS_PATH) ? TransactionEndpoint.PRODUCERS_PATH : path);
+            if (route == null) {
+                servePublicPath(exchange, path);
+            } else if (!originPolicy.admitRequest(exchange) && checkMethod(exchange, route.method())) {
+                principal = authentication.authenticate(exchange, path.equals(SUBSCRIBE_PATH));
+                principal.checkScope(route.scope());
+                route.endpoint().handleRequest(exchange, principal);
+            }
+        } catch (RuntimeException | StackOverflowError cause) {
+            sendFailure(exchange, path, ConnectionContext.describeFailure(cause));
+        }
+        return principal == null ? MAX_ANONYMOUS_BODY_BYTES : Long.MAX_VALUE;
+    }
+
+    private static void sendFailure(HttpExchange exchange, String path, LockstepException failure) {
+        if (exchange.isResponseStarted()) {
+            // Without its last chunk, the client sees that the response is incomplete.
+            exchange.channel.close();
+        } else if (path.equals(SUBSCRIBE_PATH) && failure.getCode().isRetryable()) {
+            EventStreamSink.sendRetry(exchange, failure);
+        } else {
+            exchange.sendFailure(failure);
+        }
+    }
+
+    /** Serves what reveals no data: the health check and the console's static files. */
+    private void servePublicPath(HttpExchange exchange, String path) {
+        if (path.equals("/health")) {
+            if (!gateway.isServing()) {
+                throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
+            }
+            exchange.sendJson(Map.of("status", "ok"));
+        } else if (!ConsoleFiles.serveFile(exchange, path)) {
+            exchange.sendFailure(
+                    HttpResponseStatus.NOT_FOUND,
+                    LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "path=%s does not exist", path));
+        }
+    }
+
+    private static boolean checkMethod(HttpExchange exchange, HttpMethod expected) {
+        boolean isExpected = exchange.request.method().equals(expected);
+        if (!isExpected) {
+            exchange.setHeader(HttpHeaderNames.ALLOW, expected.name());
+            exchange.sendFailure(
+                    HttpResponseStatus.METHOD_NOT_ALLOWED,
+                    LockstepException.format(
+                            ErrorCode.INVALID_REQUEST, "method=%s must be %s", exchange.request.method(), expected));
+        }
+        return isExpected;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.lockstep.gateway.http;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.connection.BlockingWriter;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
+
+/** The HTTP port. Netty decodes the protocol, and each connection's requests run in order on one virtual thread. */
+public final class HttpService {
+    private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+    private static final int MAX_HEADER_BYTES = 32 << 10;
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    private final HttpRouter router;
+
+    public HttpService(ConnectionContext context, List<String> allowedOrigins, Supplier<String> metricsSource) {
+        this.router = new HttpRouter(context, allowedOrigins, metricsSource);
+    }
+
+    public void initializeChannel(Channel channel) {
+        HttpInbox inbox = new HttpInbox(channel);
+        channel.pipeline()
+                .addLast(new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES), inbox);
+        Thread.startVirtualThread(() -> serveConnection(channel, inbox));
+    }
+
+    private void serveConnection(Channel channel, HttpInbox inbox) {
+        LongAccumulator seenTimestamp = new LongAccumulator(Math::max, 0);
+        try {
+            boolean isOpen = true;
+            while (isOpen && inbox.takeItem(IDLE_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
+                isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp));
+            }
+        } finally {
+            // An empty buffer is legal in every state of the encoder, and completes after what precedes it.
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).awaitUninterruptibly(IDLE_TIMEOUT.toMillis());
+            channel.close();
+        }
+    }
+
+    /** Returns whether the connection can take another request. */
+    private boolean serveRequest(HttpExchange exchange) {
+        if (exchange.request.decoderResult().isFailure()) {
+            Throwable cause = exchange.request.decoderResult().cause();
+            ErrorCode code =
+                    cause instanceof TooLongFrameException ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_REQUEST;
+            exchange.sendFailure(new LockstepException(code, "malformed HTTP request: " + cause.getMessage()));
+            return false;
+        }
+        try {
+            long maxDiscardedBytes = router.routeRequest(exchange);
+            boolean isBodyWithheld = HttpUtil.is100ContinueExpected(exchange.request) && !exchange.body.isStarted();
+            // Many clients read the response only after their whole upload, which a close would reset.
+            boolean isBodyRead =
+                    !isBodyWithheld && exchange.channel.isActive() && exchange.body.discardRemaining(maxDiscardedBytes);
+            if (isBodyRead && !exchange.channel.isWritable()) {
+                BlockingWriter.writeAndWait(exchange.channel, Unpooled.EMPTY_BUFFER);
+            }
+            return isBodyRead && exchange.isKeepAlive();
+        } catch (IOException | LockstepException _) {
+            return false;
+        }
+    }
+}

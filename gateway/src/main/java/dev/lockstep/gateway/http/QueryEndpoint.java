@@ -1,0 +1,137 @@
+package dev.lockstep.gateway.http;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.text.JsonOutput;
+import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.connection.BlockingWriter;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.StatementResult;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/query} and {@code POST /v1/sql}. A large result is streamed. */
+record QueryEndpoint(ConnectionContext context) {
+    /** A result up to this size is sent whole, so that an error in it still gets its status code. */
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    record QueryRequest(
+            @Nullable List<String> queries,
+            @Nullable Long asOf,
+            @Nullable Long minTimestamp,
+            @Nullable Long maxStalenessMs) {}
+
+    record ScriptRequest(@Nullable String sql) {}
+
+    void runQueries(HttpExchange exchange, Principal principal) throws IOException {
+        QueryRequest request = exchange.readJson(QueryRequest.class);
+        List<String> queries = request.queries();
+        if (queries == null || queries.contains(null)) {
+            throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"queries\" must be an array of strings");
+        }
+        ReadOptions options = getReadOptions(request, exchange.seenTimestamp.get());
+        runSession(exchange, principal, (session, handler) -> session.executeQueries(queries, options, handler));
+    }
+
+    void runScript(HttpExchange exchange, Principal principal) throws IOException {
+        String sql = exchange.readJson(ScriptRequest.class).sql();
+        if (sql == null) {
+            throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"sql\" must be a string");
+        }
+        runSession(exchange, principal, (session, handler) -> ConnectionContext.executeScript(session, sql, handler));
+    }
+
+    private static ReadOptions getReadOptions(QueryRequest request, long seenTimestamp) {
+        Long maxStalenessMillis = request.maxStalenessMs();
+        if (maxStalenessMillis != null
+                && (maxStalenessMillis < 0 || request.minTimestamp() == null || request.asOf() != null)) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_REQUEST,
+                    "max_staleness_ms must not be negative, excludes as_of, and needs min_timestamp: the highest timestamp that the client has seen, or 0");
+        }
+        long minTimestamp = Objects.requireNonNullElse(request.minTimestamp(), 0L);
+        return new ReadOptions(request.asOf(), maxStalenessMillis, Math.max(minTimestamp, seenTimestamp));
+    }
+
+    private void runSession(
+            HttpExchange exchange,
+            Principal principal,
+            ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
+        ResultWriter results = new ResultWriter(exchange);
+        SqlSession session = new SqlSession(context.gateway(), principal.userName());
+        ChannelFutureListener canceller = _ -> session.cancel();
+        context.acquireRequestPermit();
+        exchange.channel.closeFuture().addListener(canceller);
+        try {
+            long timestamp = statements.applyAsLong(session, results::writeResult);
+            exchange.seenTimestamp.accumulate(timestamp);
+            results.finishResponse(timestamp);
+        } finally {
+            exchange.channel.closeFuture().removeListener(canceller);
+            context.requestPermits().release();
+        }
+    }
+
+    private static final class ResultWriter {
+        private final HttpExchange exchange;
+        private final ByteWriter writer = new ByteWriter(1024);
+        private int resultCount;
+
+        ResultWriter(HttpExchange exchange) {
+            this.exchange = exchange;
+            JsonSupport.writeAscii("{\"results\":[", writer);
+        }
+
+        void writeResult(StatementResult.Rows result) {
+            byte[] schema = JsonSupport.encodeValue(JsonSupport.describeColumns(result.columns()));
+            JsonSupport.writeAscii(resultCount++ == 0 ? "" : ",", writer);
+            JsonSupport.writeAscii(",\"rows\":[", writer.writeRaw(schema, 0, schema.length - 1));
+            boolean isFirstRow = true;
+            for (Batch batch; (batch = result.cursor().fetchBatch()) != null; ) {
+                for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++, isFirstRow = false) {
+                    JsonOutput.writeRow(
+                            batch,
+                            rowIndex,
+                            result.columns(),
+                            result.cursor().getPool(),
+                            isFirstRow ? writer : writer.writeByte(','));
+                    if (writer.getSize() > MAX_BUFFERED_BYTES) {
+                        sendChunk();
+                    }
+                }
+            }
+            JsonSupport.writeAscii("]}", writer);
+        }
+
+        void finishResponse(long timestamp) {
+            JsonSupport.writeAscii("],\"timestamp\":" + timestamp + "}\n", writer);
+            if (exchange.isResponseStarted()) {
+                sendChunk();
+                exchange.channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+            } else {
+                exchange.sendResponse(HttpResponseStatus.OK, HttpExchange.JSON_TYPE, writer.toByteArray());
+            }
+        }
+
+        private void sendChunk() {
+            if (!exchange.isResponseStarted()) {
+                exchange.startStream(HttpExchange.JSON_TYPE);
+            }
+            BlockingWriter.writeAndWait(exchange.channel, Unpooled.wrappedBuffer(writer.toByteArray()));
+            writer.clear();
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.lockstep.gateway.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+
+/** A request's body as a blocking stream, which can also be read as one stream for each line. */
+final class RequestBody extends InputStream {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+    private final HttpInbox inbox;
+    private final Runnable firstReadHandler;
+    private byte[] bytes = new byte[0];
+    private int position;
+    private boolean isStarted;
+    private boolean isLast;
+    private boolean isLineMode;
+    private boolean isAtLineEnd;
+
+    RequestBody(HttpInbox inbox, Runnable firstReadHandler) {
+        this.inbox = inbox;
+        this.firstReadHandler = firstReadHandler;
+    }
+
+    boolean isStarted() {
+        return isStarted;
+    }
+
+    /** Makes the stream end after the next line feed. Returns false at the end of the body. */
+    boolean startLine() throws IOException {
+        isLineMode = true;
+        isAtLineEnd = false;
+        return fillBuffer();
+    }
+
+    /** Returns whether a read would wait for the client. */
+    boolean isDrained() {
+        return position == bytes.length && inbox.isEmpty();
+    }
+
+    /** Skips the rest of the body, and returns false if it exceeds maxBytes. */
+    boolean discardRemaining(long maxBytes) throws IOException {
+        for (long discardedBytes = 0; fillBuffer(); position = bytes.length) {
+            discardedBytes += bytes.length - position;
+            if (discardedBytes > maxBytes) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] single = new byte[1];
+        return read(single, 0, 1) < 0 ? -1 : single[0] & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+        if (length == 0) {
+            return 0;
+        }
+        if (isAtLineEnd || !fillBuffer()) {
+            return -1;
+        }
+        int count = Math.min(length, bytes.length - position);
+        int lineFeedIndex = isLineMode
+                ? ByteBufUtil.indexOf(Unpooled.wrappedBuffer(bytes), position, position + count, (byte) '\n')
+                : -1;
+        if (lineFeedIndex >= 0) {
+            count = lineFeedIndex + 1 - position;
+            isAtLineEnd = true;
+        }
+        System.arraycopy(bytes, position, target, offset, count);
+        position += count;
+        return count;
+    }
+
+    private boolean fillBuffer() throws IOException {
+        if (!isStarted) {
+            isStarted = true;
+            firstReadHandler.run();
+        }
+        while (position == bytes.length && !isLast) {
+            if (!(inbox.takeItem(IDLE_TIMEOUT) instanceof HttpInbox.Content content)) {
+                throw new EOFException("the request body is incomplete");
+            }
+            bytes = content.bytes();
+            position = 0;
+            isLast = content.isLast();
+        }
+        return position < bytes.length;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.lockstep.gateway.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.gateway.status.StatusReporter;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** {@code GET /v1/status}: the nodes, the load, and the state size of the views that the caller may read. */
+record StatusEndpoint(Gateway gateway) {
+    private static final long STATISTICS_TIMEOUT_MILLIS = 500;
+
+    void reportStatus(HttpExchange exchange, Principal principal) {
+        CompletableFuture<List<ShardStatistics>> statistics = gateway.fetchStatistics()
+                .exceptionally(_ -> List.of())
+                .completeOnTimeout(List.of(), STATISTICS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        StatusReporter.Report report = gateway.getStatusReporter().fetchReport().join();
+        ObjectNode status = JsonSupport.MAPPER
+                .createObjectNode()
+                .put("timestamp", report.timestamp())
+                .put("stall_ms", report.stallMillis())
+                .put("publication_p99_ms", report.publicationP99Millis())
+                .put("transactions_per_second", report.transactionsPerSecond())
+                .put("backfill_progress", report.backfillProgress());
+        ArrayNode nodes = status.putArray("nodes");
+        for (StatusReporter.Node node : report.nodes()) {
+            nodes.addObject()
+                    .put("id", node.id())
+                    .put("role", node.role())
+                    .put("state", node.state())
+                    .put("is_leader", node.isLeader())
+                    .put("replica_group", node.replicaGroup())
+                    .put("lag_ms", node.lagMillis())
+                    .removeNulls();
+        }
+        addViews(status.putArray("views"), principal, statistics.join());
+        exchange.sendJson(status);
+    }
+
+    private void addViews(ArrayNode views, Principal principal, List<ShardStatistics> shards) {
+        Catalog catalog = gateway.getCachedCatalog();
+        CatalogUser user = Authenticator.requireUser(catalog, principal.userName());
+        for (CatalogView view : catalog.getMaterializedViews()) {
+            if (user.hasGrant(new Grant(Privilege.READ, view.id()))) {
+                ObjectNode fields = views.addObject().put("name", view.name());
+                if (!shards.isEmpty()) {
+                    fields.put(
+                            "state_bytes",
+                            shards.stream()
+                                    .mapToLong(
+                                            shard -> shard.relationSizeBytes().getOrDefault(view.id(), 0L))
+                                    .sum());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.lockstep.gateway.http;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.feed.FeedViews;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.ScramVerifier;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedView;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/subscribe}. */
+record SubscribeEndpoint(ConnectionContext context) {
+    private static final String FILTER_PREFIX = "filter.";
+    private static final Set<String> PARAMETER_NAMES = Set.of("views", "after", "min_interval_ms", "max_snapshot_rows");
+    private static final long CHECK_INTERVAL_MILLIS = 1000;
+    /** A gateway that is cut off from the cluster closes its streams, so that a load balancer can move them. */
+    private static final long MAX_STALL_MILLIS = 5000;
+
+    void streamEvents(HttpExchange exchange, Principal principal) {
+        exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        Map<String, String> parameters = exchange.getParameters();
+        List<String> viewNames = Arrays.stream(
+                        parameters.getOrDefault("views", "").split(","))
+                .map(String::strip)
+                .filter(name -> !name.isEmpty())
+                .toList();
+        if (viewNames.isEmpty()) {
+            throw new LockstepException(ErrorCode.INVALID_REQUEST, "parameter views must name at least one view");
+        }
+        exchange.checkParameterNames(name -> PARAMETER_NAMES.contains(name)
+                || (name.startsWith(FILTER_PREFIX) && viewNames.contains(name.substring(FILTER_PREFIX.length()))));
+        viewNames.forEach(principal::checkView);
+        Long cursor = getCursor(exchange, parameters);
+        Catalog catalog = context.gateway().fetchCatalog().join();
+        List<FeedView> views = viewNames.stream()
+                .map(name -> FeedViews.bindView(
+                        catalog, principal.userName(), name, parameters.get(FILTER_PREFIX + name), cursor != null))
+                .toList();
+        FeedRequest request =
+                new FeedRequest(principal.userName(), views, cursor, getInteger(parameters, "min_interval_ms", 0));
+        EventStreamSink sink = new EventStreamSink(
+                exchange,
+                context.queuedFeedBytes(),
+                views,
+                getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE));
+        exchange.channel
+                .eventLoop()
+                .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
+        superviseStream(exchange, principal, sink);
+    }
+
+    private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
+        ScramVerifier verifier = Authenticator.findVerifier(context.gateway().getCachedCatalog(), principal.userName());
+        try {
+            while (!exchange.channel.closeFuture().awaitUninterruptibly(CHECK_INTERVAL_MILLIS)) {
+                principal.checkExpiry(System.currentTimeMillis());
+                Authenticator.checkPasswordUnchanged(
+                        context.gateway().getCachedCatalog(), principal.userName(), verifier);
+                if (context.gateway().getStallMillis() > MAX_STALL_MILLIS) {
+                    throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
+                }
+            }
+        } catch (LockstepException failure) {
+            sink.handleFailure(failure);
+            exchange.channel.closeFuture().awaitUninterruptibly();
+        }
+    }
+
+    private static @Nullable Long getCursor(HttpExchange exchange, Map<String, String> parameters) {
+        String lastEventId = exchange.request.headers().get("last-event-id", "");
+        if (lastEventId.isEmpty()) {
+            return HttpExchange.parseInteger("after", parameters.get("after"));
+        }
+        return EventStreamSink.isResumable(lastEventId)
+                ? HttpExchange.parseInteger("Last-Event-ID", lastEventId)
+                : null;
+    }
+
+    private static long getInteger(Map<String, String> parameters, String name, long defaultValue) {
+        return Objects.requireNonNullElse(HttpExchange.parseInteger(name, parameters.get(name)), defaultValue);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.lockstep.gateway.ingest;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.gateway.read.EventLoopCalls;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Environment;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Saves transactions: first their bytes in the log, then their order at the sequencers. */
+public final class IngestService {
+    private static final long MAX_SEQUENCE = 1L << 62;
+
+    final Environment environment;
+    final CatalogCache catalogs;
+    final BlobWriter blobWriter;
+    final RetryVerifier retryVerifier;
+
+    private record Submission(InputEntry entry, CompletableFuture<EntryOutcome> outcome) {}
+
+    private final SequencerClient sequencer;
+    private final Set<IngestStream> readyStreams = new LinkedHashSet<>();
+    private final List<Submission> submissions = new ArrayList<>();
+    private final Counter transactionCounter;
+    private final Counter byteCounter;
+
+    public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
+        this.environment = environment;
+        this.sequencer = sequencer;
+        this.catalogs = catalogs;
+        this.blobWriter = new BlobWriter(environment, sequencer.getLogClient());
+        this.retryVerifier = new RetryVerifier(environment, sequencer);
+        this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
+        this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
+    }
+
+    /** Opens an exactly-once stream whose first transaction has firstSequence. Thread-safe. */
+    public IngestStream openProducer(String producerId, long firstSequence, CommitListener listener) {
+        if (firstSequence < 1 || firstSequence > MAX_SEQUENCE) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "sequence=%d is not in [1, %d]", firstSequence, MAX_SEQUENCE);
+        }
+        return new IngestStream(this, producerId, firstSequence, listener);
+    }
+
+    /** Opens a stream whose transactions apply in order, but are not deduplicated. Thread-safe. */
+    public IngestStream openStream(CommitListener listener) {
+        return new IngestStream(this, null, 0, listener);
+    }
+
+    /** Returns a producer's last applied sequence number, or 0, linearizably. Thread-safe. */
+    public CompletableFuture<Long> getLastSequence(String producerId) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> sequencer.getProducer(producerId, 0, 0).thenApply(ProducerHistory::lastSequence));
+    }
+
+    /** Returns the number of transactions that this gateway has saved since it started. */
+    public long getTransactionCount() {
+        return (long) transactionCounter.count();
+    }
+
+    boolean isAccepting() {
+        return sequencer.isAcceptingSubmissions();
+    }
+
+    /** Lets stream submit entries, together with every other stream that becomes ready in this turn of the loop. */
+    void scheduleSubmission(IngestStream stream) {
+        if (readyStreams.add(stream) && readyStreams.size() == 1) {
+            environment.getScheduler().execute(this::submitReadyEntries);
+        }
+    }
+
+    /** Adds an entry to the submission that is being collected. */
+    CompletableFuture<EntryOutcome> submitEntry(InputEntry entry) {
+        submissions.add(new Submission(entry, new CompletableFuture<>()));
+        return submissions.getLast().outcome();
+    }
+
+    private void submitReadyEntries() {
+        Catalog catalog = catalogs.getCatalog();
+        List<IngestStream> streams = List.copyOf(readyStreams);
+        readyStreams.clear();
+        streams.forEach(stream -> stream.submitEntries(catalog));
+        List<Submission> batch = List.copyOf(submissions);
+        submissions.clear();
+        if (!batch.isEmpty()) {
+            environment.whenComplete(
+                    sequencer.submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion()),
+                    outcomes -> completeSubmissions(batch, outcomes),
+                    failure -> batch.forEach(submission -> submission.outcome().completeExceptionally(failure)));
+        }
+    }
+
+    private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes) {
+        for (int index = 0; index < batch.size(); index++) {
+            if (outcomes.get(index) instanceof EntryOutcome.Accepted) {
+                transactionCounter.increment(batch.get(index).entry().getAppliedCount());
+                byteCounter.increment((double) batch.get(index).entry().getSizeBytes());
+            }
+            batch.get(index).outcome().complete(outcomes.get(index));
+        }
+    }
+}

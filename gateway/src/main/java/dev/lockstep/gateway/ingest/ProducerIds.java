@@ -1,0 +1,26 @@
+package dev.lockstep.gateway.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import java.net.URLEncoder;
+
+/** Producer ids belong to a user, so that nobody can read or disturb another user's sequence. */
+public final class ProducerIds {
+    public static final int MAX_LENGTH = 256;
+
+    private ProducerIds() {}
+
+    /** Returns the id under which the sequencers know a user's producer. */
+    public static String qualify(String userName, String producerId) {
+        if (producerId.isEmpty() || producerId.length() > MAX_LENGTH) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "a producer id has 1 to %d characters, not %d",
+                    MAX_LENGTH,
+                    producerId.length());
+        }
+        return URLEncoder.encode(userName, UTF_8) + "/" + producerId;
+    }
+}

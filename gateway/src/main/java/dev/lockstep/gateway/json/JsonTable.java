@@ -1,0 +1,163 @@
+package dev.lockstep.gateway.json;
+
+import com.fasterxml.jackson.core.JsonToken;
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Converts the JSON values of one table's columns and puts them into a {@link ChangeDraft}. */
+final class JsonTable {
+    private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
+
+    final ChangeDraft draft;
+
+    private final CatalogTable table;
+    private final ValuePool pool;
+    private final DataType[] types;
+    private final Map<String, Integer> indexesByName = new HashMap<>();
+    private final int[] defaultedColumns;
+    private final BitSet givenColumns = new BitSet();
+    private byte[] asciiScratch = new byte[64];
+
+    JsonTable(CatalogTable table, ChangeSegmentBuilder builder) {
+        this.table = table;
+        this.draft = new ChangeDraft(table.definition(), builder);
+        this.pool = builder.getPool();
+        this.types = table.getColumnTypes().toArray(DataType[]::new);
+        for (int index = 0; index < types.length; index++) {
+            indexesByName.put(table.columns().get(index).name().intern(), index);
+        }
+        this.defaultedColumns = IntStream.range(0, types.length)
+                .filter(index ->
+                        !(table.defaults().get(index) instanceof Expression.Literal literal && literal.value() == null))
+                .toArray();
+    }
+
+    /** Starts a change, forgetting any that a failure left unfinished. */
+    void clear() {
+        draft.clear();
+        givenColumns.clear();
+    }
+
+    /** Matches a name exactly, or else in lower case, as SQL folds an unquoted name. */
+    int getColumnIndex(String name) {
+        Integer index = indexesByName.get(name);
+        index = index != null ? index : indexesByName.get(name.toLowerCase(Locale.ROOT));
+        return index != null ? index : table.definition().getColumnIndex(name);
+    }
+
+    /** Puts the scalar with this token type and text. */
+    void putValue(ChangeDraft.Role role, int column, JsonToken token, char[] text, int offset, int length) {
+        long word;
+        try {
+            word = convertValue(role, types[column], token, text, offset, length);
+        } catch (LockstepException cause) {
+            throw LockstepException.format(
+                    cause.getCode(),
+                    "value %s for column \"%s\" of table \"%s\": %s",
+                    quoteValue(token, new String(text, offset, length)),
+                    table.columns().get(column).name(),
+                    table.name(),
+                    cause.getMessage());
+        }
+        draft.putWord(role, column, word);
+        givenColumns.set(column);
+    }
+
+    /** Gives the omitted columns of an insert their defaults. */
+    void putDefaults() {
+        for (int column : defaultedColumns) {
+            Expression value = table.defaults().get(column);
+            if (givenColumns.get(column)) {
+                continue;
+            }
+            if (Expressions.containsNow(value)) {
+                throw LockstepException.format(
+                        ErrorCode.INVALID_REQUEST,
+                        "column \"%s\" of table \"%s\" must be given: its default uses now(), so a retry could not repeat it",
+                        table.columns().get(column).name(),
+                        table.name());
+            }
+            draft.putWord(ChangeDraft.Role.VALUE, column, Evaluator.evaluateConstant(value, pool));
+        }
+    }
+
+    private long convertValue(
+            ChangeDraft.Role role, DataType type, JsonToken token, char[] text, int offset, int length) {
+        if (token == JsonToken.VALUE_NULL) {
+            return Words.NULL;
+        }
+        boolean isNumberType = type.isInteger() || type.kind() == TypeKind.NUMERIC || type.isFloatingPoint();
+        boolean isAccepted = token.isBoolean()
+                ? type.kind() == TypeKind.BOOLEAN
+                : token == JsonToken.VALUE_STRING || (token.isNumeric() && isNumberType);
+        if (!isAccepted) {
+            throw LockstepException.format(ErrorCode.DATATYPE_MISMATCH, "the column has type %s", type);
+        }
+        long word = parseText(type, text, offset, length);
+        if (role == ChangeDraft.Role.ADDEND && type.kind() == TypeKind.NUMERIC && type.isFixedPoint()) {
+            checkExactAddend(word, type, text, offset, length);
+        }
+        return word;
+    }
+
+    private long parseText(DataType type, char[] text, int offset, int length) {
+        if (length <= asciiScratch.length) {
+            int combinedBits = 0;
+            for (int index = 0; index < length; index++) {
+                combinedBits |= text[offset + index];
+                asciiScratch[index] = (byte) text[offset + index];
+            }
+            if (combinedBits < 0x80) {
+                return TextInput.parse(asciiScratch, 0, length, type, pool);
+            }
+        }
+        String value = new String(text, offset, length);
+        if (value.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw new LockstepException(ErrorCode.INVALID_TEXT_REPRESENTATION, "the string has an unpaired surrogate");
+        }
+        return TextInput.parse(value, type, pool);
+    }
+
+    /** SQL would round the sum, which can differ from adding the rounded amount. */
+    private void checkExactAddend(long word, DataType type, char[] text, int offset, int length) {
+        int fractionLength = -1;
+        boolean hasExponent = false;
+        for (int index = offset; index < offset + length; index++) {
+            fractionLength += fractionLength >= 0 || text[index] == '.' ? 1 : 0;
+            hasExponent |= text[index] == 'e' || text[index] == 'E';
+        }
+        if ((hasExponent || fractionLength > type.scale())
+                && Values.toBigDecimal(word, type, pool)
+                                .compareTo(Values.toBigDecimal(
+                                        parseText(DataType.NUMERIC, text, offset, length), DataType.NUMERIC, pool))
+                        != 0) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "an amount to add must have at most %d decimal digits",
+                    type.scale());
+        }
+    }
+
+    private static String quoteValue(JsonToken token, String text) {
+        String shortened =
+                text.length() > MAX_MESSAGE_VALUE_LENGTH ? text.substring(0, MAX_MESSAGE_VALUE_LENGTH) + "..." : text;
+        return token == JsonToken.VALUE_STRING ? '"' + shortened + '"' : shortened;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.query.RowScan;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.ScanPosition;
+import dev.lockstep.worker.client.ScanResult;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A scan on the workers. The first fetch also checks that a view is active and not in error at the timestamp. */
+public final class ClusterScan implements RowScan {
+    private final Environment environment;
+    private final ScanRouter router;
+    private final ViewStates viewStates;
+    private final Snapshot snapshot;
+    private final ReadRequest request;
+    private @Nullable ScanPosition position;
+
+    public ClusterScan(
+            Environment environment, ScanRouter router, ViewStates viewStates, Snapshot snapshot, ReadRequest request) {
+        this.environment = environment;
+        this.router = router;
+        this.viewStates = viewStates;
+        this.snapshot = snapshot;
+        this.request = request;
+    }
+
+    @Override
+    public CompletableFuture<Result> fetchPages() {
+        return EventLoopCalls.callOnEventLoop(environment, () -> {
+            CompletableFuture<ScanResult> result = router.readPages(snapshot.catalog(), request, position);
+            return (position == null ? checkView().thenCompose(_ -> result) : result).thenApply(pages -> {
+                position = pages.next();
+                return new Result(pages.pages(), position == null);
+            });
+        });
+    }
+
+    private CompletableFuture<Void> checkView() {
+        if (!(snapshot.catalog().getRelation(request.relationId()) instanceof CatalogView view)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return viewStates.getViewState(view.id(), request.timestamp()).handle((state, failure) -> {
+            if (failure != null) {
+                LockstepException cause = LockstepException.from(failure);
+                throw cause.getCode() != ErrorCode.CURSOR_EXPIRED
+                        ? cause
+                        : LockstepException.format(
+                                ErrorCode.TIMESTAMP_COMPACTED,
+                                "timestamp=%d is older than what is kept",
+                                request.timestamp());
+            }
+            if (!state.isActive()) {
+                throw LockstepException.format(
+                        ErrorCode.TIMESTAMP_COMPACTED,
+                        "view \"%s\" has no contents at timestamp=%d: it was created later or was still backfilling",
+                        view.name(),
+                        request.timestamp());
+            }
+            if (state.error() != null) {
+                throw LockstepException.format(
+                        state.error().code(),
+                        "view \"%s\" is in error: %s",
+                        view.name(),
+                        state.error().getMessage());
+            }
+            return null;
+        });
+    }
+}

@@ -1,0 +1,57 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * Publishes completed timestamps, each only once the catalog that is active at it is loaded. So no feed delivers a
+ * timestamp at which its view was already dropped. Confined to the event loop.
+ */
+public final class Publisher {
+    private static final int MAX_HELD_COUNT = 256;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final Environment environment;
+    private final CatalogCache catalogs;
+    private final Consumer<CompletedTimestamp> listener;
+    private final Deque<CompletedTimestamp> held = new ArrayDeque<>();
+    private boolean isLoading;
+
+    public Publisher(Environment environment, CatalogCache catalogs, Consumer<CompletedTimestamp> listener) {
+        this.environment = environment;
+        this.catalogs = catalogs;
+        this.listener = listener;
+    }
+
+    public void addTimestamp(CompletedTimestamp completed) {
+        held.add(completed);
+        if (held.size() > MAX_HELD_COUNT) {
+            held.remove();
+        }
+        publishHeld();
+    }
+
+    private void publishHeld() {
+        while (!held.isEmpty()
+                && held.getFirst().activeCatalogVersion()
+                        <= catalogs.getCatalog().getVersion()) {
+            listener.accept(held.remove());
+        }
+        if (!held.isEmpty() && !isLoading) {
+            isLoading = true;
+            environment.whenComplete(
+                    catalogs.loadVersion(held.getFirst().activeCatalogVersion()),
+                    _ -> finishLoad(),
+                    _ -> environment.getScheduler().schedule(RETRY_DELAY, this::finishLoad));
+        }
+    }
+
+    private void finishLoad() {
+        isLoading = false;
+        publishHeld();
+    }
+}

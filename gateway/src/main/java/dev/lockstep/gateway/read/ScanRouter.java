@@ -1,0 +1,49 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.read.ReadRouting;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import dev.lockstep.worker.client.ScanPosition;
+import dev.lockstep.worker.client.ScanResult;
+import dev.lockstep.worker.client.WorkerClient;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a key lookup to the one shard that can answer it, and any other scan to all. Confined to the event loop. */
+public final class ScanRouter {
+    private final WorkerClient workers;
+    private final Timeline timeline;
+    private long planVersion;
+    private @Nullable PhysicalPlan plan;
+
+    public ScanRouter(WorkerClient workers, Timeline timeline) {
+        this.workers = workers;
+        this.timeline = timeline;
+    }
+
+    /** Starts or continues a scan. catalog holds every change that was committed by the request's timestamp. */
+    public CompletableFuture<ScanResult> readPages(
+            Catalog catalog, ReadRequest request, @Nullable ScanPosition position) {
+        return position != null
+                ? workers.continueScan(position)
+                : workers.startScan(request, findPartitionHash(catalog, request));
+    }
+
+    /** Another plan may partition a view differently, so a lookup is routed only if this catalog's plan is active. */
+    private OptionalLong findPartitionHash(Catalog catalog, ReadRequest request) {
+        Timeline.State state = timeline.findState(request.timestamp());
+        if (state == null
+                || state.activeCatalogVersion() != catalog.getVersion()
+                || catalog.getPhysicalPlan().length == 0) {
+            return OptionalLong.empty();
+        }
+        if (plan == null || planVersion != catalog.getVersion()) {
+            plan = PhysicalPlanCodec.decode(catalog.getPhysicalPlan());
+            planVersion = catalog.getVersion();
+        }
+        return ReadRouting.findPartitionHash(catalog, plan, request);
+    }
+}

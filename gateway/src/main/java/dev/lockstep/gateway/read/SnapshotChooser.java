@@ -1,0 +1,125 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.transport.Environment;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the timestamps of reads. Confined to the event loop.
+ *
+ * <p>Staleness does not rest on wall clocks. A probe asks the sequencers for a strict timestamp; once that is published,
+ * the published state holds everything committed before the probe was sent, which the monotonic clock dates. The wall
+ * clock can only raise the estimate, as it must while timestamps catch up after an outage.
+ */
+public final class SnapshotChooser {
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+    /** A client's own commit is published within milliseconds, so a short wait avoids refusing its next read. */
+    private static final Duration MIN_TIMESTAMP_WAIT = Duration.ofMillis(100);
+
+    private final Environment environment;
+    private final CatalogCache catalogs;
+    private final Timeline timeline;
+    private @Nullable Long freshAsOfMillis;
+    private boolean isProbing;
+
+    public SnapshotChooser(Environment environment, CatalogCache catalogs, Timeline timeline) {
+        this.environment = environment;
+        this.catalogs = catalogs;
+        this.timeline = timeline;
+        environment.getScheduler().scheduleRepeating(PROBE_INTERVAL, this::sendProbe);
+    }
+
+    /** Returns an upper bound on the age of the published state. */
+    public long getStalenessMillis() {
+        if (freshAsOfMillis == null) {
+            return Long.MAX_VALUE;
+        }
+        return Math.max(
+                environment.getClock().getMonotonicMillis() - freshAsOfMillis,
+                environment.getClock().getWallMillis() - timeline.getPublishedTimestamp());
+    }
+
+    public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        if (options.asOfTimestamp() != null) {
+            return acquireEarlier(options.asOfTimestamp());
+        }
+        if (options.maxStalenessMillis() != null) {
+            return acquireBounded(options.maxStalenessMillis(), options.minTimestamp());
+        }
+        return catalogs.acquireStrictSnapshot()
+                .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot));
+    }
+
+    private CompletableFuture<Snapshot> acquireEarlier(long timestamp) {
+        if (timestamp <= timeline.getPublishedTimestamp()) {
+            return CompletableFuture.completedFuture(new Snapshot(timestamp, catalogs.getCatalog()));
+        }
+        return catalogs.acquireStrictSnapshot()
+                .thenApply(snapshot -> new Snapshot(
+                        timestamp,
+                        checkNotInFuture("as_of", timestamp, snapshot).catalog()));
+    }
+
+    private CompletableFuture<Snapshot> acquireBounded(long maxStalenessMillis, long minTimestamp) {
+        CompletableFuture<Void> waited = new CompletableFuture<>();
+        timeline.awaitTimestamp(minTimestamp).thenRun(() -> waited.complete(null));
+        if (!waited.isDone()) {
+            environment.getScheduler().schedule(MIN_TIMESTAMP_WAIT, () -> waited.complete(null));
+        }
+        return waited.thenApply(_ -> {
+            long timestamp = timeline.getPublishedTimestamp();
+            if (timestamp < minTimestamp) {
+                throw LockstepException.format(
+                        ErrorCode.STALENESS_EXCEEDED,
+                        "published timestamp=%d is below min_timestamp=%d",
+                        timestamp,
+                        minTimestamp);
+            }
+            long stalenessMillis = getStalenessMillis();
+            if (stalenessMillis > maxStalenessMillis || freshAsOfMillis == null) {
+                throw LockstepException.format(
+                        ErrorCode.STALENESS_EXCEEDED,
+                        "published timestamp=%d may be %d ms stale, above max_staleness_ms=%d",
+                        timestamp,
+                        stalenessMillis,
+                        maxStalenessMillis);
+            }
+            return new Snapshot(timestamp, catalogs.getCatalog());
+        });
+    }
+
+    private static Snapshot checkNotInFuture(String parameterName, long timestamp, Snapshot strict) {
+        if (timestamp > strict.timestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "%s=%d is above the newest timestamp=%d",
+                    parameterName,
+                    timestamp,
+                    strict.timestamp());
+        }
+        return strict;
+    }
+
+    /** A probe also refreshes the catalog, so a revoked grant takes effect even while the workers stall. */
+    private void sendProbe() {
+        if (isProbing) {
+            return;
+        }
+        isProbing = true;
+        long sentMillis = environment.getClock().getMonotonicMillis();
+        environment.whenComplete(
+                catalogs.acquireStrictSnapshot(),
+                strict -> {
+                    isProbing = false;
+                    timeline.awaitTimestamp(strict.timestamp())
+                            .thenRun(() -> freshAsOfMillis =
+                                    freshAsOfMillis == null ? sentMillis : Math.max(freshAsOfMillis, sentMillis));
+                },
+                _ -> isProbing = false);
+    }
+}

@@ -1,0 +1,140 @@
+package dev.lockstep.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timestamps that this gateway has published, with the catalog version and the view errors at each. Only changes
+ * are stored. Confined to the event loop, except where noted.
+ */
+public final class Timeline {
+    private static final long WAIT_TIMEOUT_MILLIS = 10_000;
+    private static final int MAX_CHANGE_COUNT = 4096;
+
+    /** What holds from one timestamp until the next change. */
+    record State(long activeCatalogVersion, List<ViewError> errors) {
+        static final State INITIAL = new State(0, List.of());
+
+        static State of(CompletedTimestamp completed) {
+            return new State(completed.activeCatalogVersion(), completed.errors());
+        }
+
+        @Nullable
+        ViewError findError(int viewId) {
+            return errors.stream()
+                    .filter(error -> error.viewId() == viewId)
+                    .findFirst()
+                    .orElse(null);
+        }
+    }
+
+    private final Environment environment;
+    private final NavigableMap<Long, State> statesByTimestamp = new TreeMap<>();
+    private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
+    private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
+    private State state = State.INITIAL;
+    private double backfillProgress = 1;
+    private volatile long publishedTimestamp;
+    private volatile long publishedMillis;
+
+    public Timeline(Environment environment) {
+        this.environment = environment;
+        this.publishedMillis = environment.getClock().getMonotonicMillis();
+    }
+
+    /** Returns the newest published timestamp, or 0. Thread-safe. */
+    public long getPublishedTimestamp() {
+        return publishedTimestamp;
+    }
+
+    /** Returns the time since the last publication, or since the start. Thread-safe. */
+    public long getStallMillis() {
+        return Math.max(0, environment.getClock().getMonotonicMillis() - publishedMillis);
+    }
+
+    public double getBackfillProgress() {
+        return backfillProgress;
+    }
+
+    public void publishTimestamp(CompletedTimestamp completed) {
+        if (completed.timestamp() <= publishedTimestamp) {
+            throw new IllegalStateException("timestamp=%d does not exceed publishedTimestamp=%d"
+                    .formatted(completed.timestamp(), publishedTimestamp));
+        }
+        if (completed.previousTimestamp() != publishedTimestamp) {
+            statesByTimestamp.clear();
+        }
+        State next = State.of(completed);
+        if (statesByTimestamp.isEmpty() || !next.equals(state)) {
+            statesByTimestamp.put(completed.timestamp(), next);
+        }
+        if (statesByTimestamp.size() > MAX_CHANGE_COUNT) {
+            statesByTimestamp.pollFirstEntry();
+        }
+        state = next;
+        backfillProgress = completed.backfillProgress();
+        publishedTimestamp = completed.timestamp();
+        publishedMillis = environment.getClock().getMonotonicMillis();
+        completeWaiters(timestampWaiters, completed.timestamp());
+        completeWaiters(versionWaiters, completed.activeCatalogVersion());
+    }
+
+    /** Completes once timestamp is published, or fails with UNAVAILABLE if the cluster stalls. */
+    CompletableFuture<Void> awaitTimestamp(long timestamp) {
+        if (timestamp <= publishedTimestamp) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return timestampWaiters.computeIfAbsent(timestamp, this::createWaiter).copy();
+    }
+
+    /** Completes once a catalog version is active, however long its backfill takes. */
+    public CompletableFuture<Void> awaitCatalogVersion(long version) {
+        if (version <= state.activeCatalogVersion()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return versionWaiters
+                .computeIfAbsent(version, _ -> new CompletableFuture<>())
+                .copy();
+    }
+
+    /** Returns the state at a published timestamp, or null if this gateway did not see it. */
+    @Nullable
+    State findState(long timestamp) {
+        Map.Entry<Long, State> entry = statesByTimestamp.floorEntry(timestamp);
+        return entry == null ? null : entry.getValue();
+    }
+
+    private CompletableFuture<Void> createWaiter(long timestamp) {
+        CompletableFuture<Void> waiter = new CompletableFuture<>();
+        Cancellable timer = environment.getScheduler().schedule(Duration.ofMillis(WAIT_TIMEOUT_MILLIS), () -> {
+            timestampWaiters.remove(timestamp);
+            waiter.completeExceptionally(LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "timestamp=%d was not published within %d ms; publishedTimestamp=%d",
+                    timestamp,
+                    WAIT_TIMEOUT_MILLIS,
+                    publishedTimestamp));
+        });
+        waiter.thenRun(timer::cancel);
+        return waiter;
+    }
+
+    private static void completeWaiters(NavigableMap<Long, CompletableFuture<Void>> waiters, long reached) {
+        while (!waiters.isEmpty() && waiters.firstKey() <= reached) {
+            requireNonNull(waiters.pollFirstEntry()).getValue().complete(null);
+        }
+    }
+}

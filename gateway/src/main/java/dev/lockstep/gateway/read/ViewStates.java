@@ -1,0 +1,123 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Tells whether a view was active and in error at a timestamp, from the {@link Timeline} or else from history. */
+public final class ViewStates {
+    private static final int MAX_CACHED_COUNT = 1024;
+    private static final int HISTORY_PAGE_BYTES = 1 << 20;
+    private static final long MIN_SEARCH_STEP_MILLIS = 250;
+
+    private record Query(int viewId, long timestamp) {}
+
+    private final CatalogCache catalogs;
+    private final Timeline timeline;
+    private final WorkerClient workers;
+    private final SequencedMap<Query, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
+    private final SequencedMap<Query, CompletableFuture<Long>> lastGoodTimestamps = new LinkedHashMap<>();
+
+    public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
+        this.catalogs = catalogs;
+        this.timeline = timeline;
+        this.workers = workers;
+    }
+
+    /** Waits until timestamp is published. Fails with CURSOR_EXPIRED if history does not reach back to it. */
+    public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
+        return timeline.awaitTimestamp(timestamp)
+                .thenCompose(_ -> getState(timestamp))
+                .thenCompose(state -> catalogs.isCreated(viewId, state.activeCatalogVersion())
+                        .thenApply(isActive -> new ViewState(isActive, state.findError(viewId))));
+    }
+
+    /** Returns the last timestamp at which a view that is in error at timestamp was not. */
+    public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
+        return computeCached(
+                lastGoodTimestamps,
+                new Query(viewId, timestamp),
+                () -> searchBackward(viewId, timestamp, MIN_SEARCH_STEP_MILLIS));
+    }
+
+    private CompletableFuture<Timeline.State> getState(long timestamp) {
+        Timeline.State state = timeline.findState(timestamp);
+        return state != null
+                ? CompletableFuture.completedFuture(state)
+                : computeCached(historicalStates, new Query(0, timestamp), () -> readState(timestamp));
+    }
+
+    private CompletableFuture<Timeline.State> readState(long timestamp) {
+        if (timestamp <= 0) {
+            return CompletableFuture.completedFuture(Timeline.State.INITIAL);
+        }
+        return readPage(timestamp - 1, 1)
+                .thenCompose(page -> page.getFirst().timestamp() == timestamp
+                        ? CompletableFuture.completedFuture(Timeline.State.of(page.getFirst()))
+                        : readState(page.getFirst().previousTimestamp()));
+    }
+
+    /** Searches the windows before errorTimestamp, each twice as long as the last, or half if history ends in it. */
+    private CompletableFuture<Long> searchBackward(int viewId, long errorTimestamp, long stepMillis) {
+        long afterTimestamp = Math.max(0, errorTimestamp - stepMillis);
+        return scanWindow(viewId, afterTimestamp, errorTimestamp, 0)
+                .handle((lastGood, failure) -> {
+                    if (failure == null && (lastGood > 0 || afterTimestamp == 0)) {
+                        return CompletableFuture.completedFuture(lastGood);
+                    }
+                    if (failure == null) {
+                        return searchBackward(viewId, afterTimestamp, 2 * stepMillis);
+                    }
+                    boolean isExpired = LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED;
+                    return isExpired && stepMillis > MIN_SEARCH_STEP_MILLIS
+                            ? searchBackward(viewId, errorTimestamp, stepMillis / 2)
+                            : CompletableFuture.<Long>failedFuture(failure);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Long> scanWindow(int viewId, long afterTimestamp, long endTimestamp, long lastGoodSoFar) {
+        return readPage(afterTimestamp, HISTORY_PAGE_BYTES).thenCompose(page -> {
+            long lastGood = page.stream()
+                    .filter(completed -> completed.timestamp() <= endTimestamp
+                            && Timeline.State.of(completed).findError(viewId) == null)
+                    .mapToLong(CompletedTimestamp::timestamp)
+                    .max()
+                    .orElse(lastGoodSoFar);
+            return page.getLast().timestamp() >= endTimestamp
+                    ? CompletableFuture.completedFuture(lastGood)
+                    : scanWindow(viewId, page.getLast().timestamp(), endTimestamp, lastGood);
+        });
+    }
+
+    private CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp, int maxBytes) {
+        return workers.readHistory(Set.of(), afterTimestamp, maxBytes).thenApply(page -> {
+            if (page.isEmpty()) {
+                throw LockstepException.format(
+                        ErrorCode.UNAVAILABLE, "the workers have no history after timestamp=%d yet", afterTimestamp);
+            }
+            return page;
+        });
+    }
+
+    private static <T> CompletableFuture<T> computeCached(
+            SequencedMap<Query, CompletableFuture<T>> cache, Query query, Supplier<CompletableFuture<T>> loader) {
+        CompletableFuture<T> result = cache.get(query);
+        if (result == null || result.isCompletedExceptionally()) {
+            result = loader.get();
+            cache.put(query, result);
+        }
+        if (cache.size() > MAX_CACHED_COUNT) {
+            cache.pollFirstEntry();
+        }
+        return result;
+    }
+}

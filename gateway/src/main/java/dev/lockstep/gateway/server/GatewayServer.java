@@ -1,0 +1,111 @@
+package dev.lockstep.gateway.server;
+
+import dev.lockstep.client.protocol.Sockets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.binary.BinaryConnection;
+import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.http.HttpService;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a {@link Gateway} on its HTTP port and on the Java client's binary port. */
+public final class GatewayServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
+    /** Holds a reconnection storm, so that no connection waits a second for a SYN retransmission. */
+    private static final int ACCEPT_BACKLOG = 8192;
+
+    private final GatewayOptions options;
+    private final EventLoopGroup eventLoops;
+    private final int httpPort;
+    private final int clientPort;
+
+    private GatewayServer(Gateway gateway, GatewayOptions options, Supplier<String> metricsSource) {
+        this.options = options;
+        this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
+        ConnectionContext context = new ConnectionContext(gateway);
+        try {
+            clientPort =
+                    bindPort(options.clientAddress(), channel -> BinaryConnection.initializeChannel(context, channel));
+            httpPort = bindPort(
+                    options.httpAddress(),
+                    new HttpService(context, options.allowedOrigins(), metricsSource)::initializeChannel);
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    /** Binds both ports. metricsSource returns the Prometheus text for {@code /metrics}. */
+    public static GatewayServer start(Gateway gateway, GatewayOptions options, Supplier<String> metricsSource) {
+        return new GatewayServer(gateway, options, metricsSource);
+    }
+
+    public int getHttpPort() {
+        return httpPort;
+    }
+
+    public int getClientPort() {
+        return clientPort;
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private int bindPort(InetSocketAddress address, Consumer<Channel> protocol) {
+        AtomicInteger connectionCount = new AtomicInteger();
+        ChannelFuture bound = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Sockets.getServerChannelClass())
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        acceptChannel(channel, connectionCount, protocol);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new LockstepException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot listen on address=%s: %s"
+                            .formatted(address, bound.cause().getMessage()),
+                    bound.cause());
+        }
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    private void acceptChannel(Channel channel, AtomicInteger connectionCount, Consumer<Channel> protocol) {
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        int count = connectionCount.incrementAndGet();
+        if (options.sslContext() != null) {
+            channel.pipeline().addLast(options.sslContext().newHandler(channel.alloc()));
+        }
+        if (count > options.maxConnectionCount()) {
+            LOGGER.debug(
+                    "refused {}: maxConnectionCount={} is reached",
+                    channel.remoteAddress(),
+                    options.maxConnectionCount());
+            channel.close();
+        } else {
+            protocol.accept(channel);
+        }
+    }
+}

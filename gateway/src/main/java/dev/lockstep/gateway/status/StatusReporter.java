@@ -1,0 +1,165 @@
+package dev.lockstep.gateway.status;
+
+import dev.lockstep.gateway.ingest.IngestService;
+import dev.lockstep.gateway.read.EventLoopCalls;
+import dev.lockstep.gateway.read.Timeline;
+import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Measures this gateway's throughput and latency, and gathers the cluster's status for the console. */
+public final class StatusReporter {
+    private static final String RATE_ATTRIBUTE = "transactions_per_second";
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+    /**
+     * The cluster as one gateway sees it.
+     *
+     * @param publicationP99Millis over the last second, from a timestamp to its publication by this gateway's wall clock
+     */
+    public record Report(
+            long timestamp,
+            long stallMillis,
+            long publicationP99Millis,
+            long transactionsPerSecond,
+            double backfillProgress,
+            List<Node> nodes) {}
+
+    public record Node(
+            String id,
+            String role,
+            String state,
+            @Nullable Boolean isLeader,
+            @Nullable Integer replicaGroup,
+            @Nullable Long lagMillis) {}
+
+    private final Environment environment;
+    private final SequencerClient sequencer;
+    private final WorkerClient workers;
+    private final Timeline timeline;
+    private final IngestService ingest;
+    private final Timer publicationTimer;
+    private final LongArrayList latenciesMillis = new LongArrayList();
+    private volatile Map<String, String> nodeAttributes = Map.of();
+    private long publicationP99Millis;
+    private long transactionsPerSecond;
+    private long sampledTransactionCount;
+    private long sampledMillis;
+
+    public StatusReporter(
+            Environment environment,
+            SequencerClient sequencer,
+            WorkerClient workers,
+            Timeline timeline,
+            IngestService ingest) {
+        this.environment = environment;
+        this.sequencer = sequencer;
+        this.workers = workers;
+        this.timeline = timeline;
+        this.ingest = ingest;
+        MeterRegistry metrics = environment.getMetrics();
+        publicationTimer = metrics.timer("lockstep.gateway.publication.latency");
+        metrics.gauge("lockstep.gateway.published.timestamp", timeline, Timeline::getPublishedTimestamp);
+        metrics.gauge("lockstep.gateway.stall.seconds", timeline, source -> source.getStallMillis() / 1000.0);
+        sampledMillis = environment.getClock().getMonotonicMillis();
+        sequencer.setAttributes(this::getAttributes);
+        environment.getScheduler().scheduleRepeating(SAMPLE_INTERVAL, this::takeSample);
+    }
+
+    /** Adds values, such as the node's ports, to those that its heartbeats publish. Thread-safe. */
+    public void setNodeAttributes(Map<String, String> attributes) {
+        nodeAttributes = attributes;
+    }
+
+    public void recordPublication(long timestamp) {
+        long latencyMillis = Math.max(0, environment.getClock().getWallMillis() - timestamp);
+        latenciesMillis.add(latencyMillis);
+        publicationTimer.record(latencyMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<Report> fetchReport() {
+        return EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> sequencer
+                        .getClusterStatus()
+                        .thenCombine(workers.getCoordinator().getClusterStatus(), this::createReport));
+    }
+
+    private Report createReport(ClusterStatus cluster, WorkerClusterStatus workerStatus) {
+        long clusterRate = cluster.nodes().stream()
+                .filter(node -> node.state() == NodeStatus.State.UP)
+                .mapToLong(node -> Long.parseLong(node.attributes().getOrDefault(RATE_ATTRIBUTE, "0")))
+                .sum();
+        List<Node> nodes = cluster.nodes().stream()
+                .map(node -> describeNode(node, cluster, workerStatus.findWorker(node.address())))
+                .sorted(Comparator.comparing(Node::id))
+                .toList();
+        return new Report(
+                timeline.getPublishedTimestamp(),
+                timeline.getStallMillis(),
+                publicationP99Millis,
+                clusterRate,
+                timeline.getBackfillProgress(),
+                nodes);
+    }
+
+    private static Node describeNode(
+            NodeStatus node, ClusterStatus cluster, WorkerClusterStatus.@Nullable Worker worker) {
+        NodeRole role = node.descriptor().role();
+        String state = worker == null
+                ? getName(node.state())
+                : switch (worker.state()) {
+                    case SERVING, SPARE -> "up";
+                    case UNRESPONSIVE -> "down";
+                    default -> getName(worker.state());
+                };
+        return new Node(
+                node.descriptor().name(),
+                getName(role),
+                state,
+                role == NodeRole.SEQUENCER ? Boolean.valueOf(node.address().equals(cluster.leader())) : null,
+                worker == null ? null : worker.replicaGroup(),
+                worker == null || worker.replicaGroup() == null ? null : Long.valueOf(worker.lagMillis()));
+    }
+
+    private static String getName(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    private Map<String, String> getAttributes() {
+        Map<String, String> attributes = new TreeMap<>(nodeAttributes);
+        attributes.put(RATE_ATTRIBUTE, Long.toString(transactionsPerSecond));
+        return attributes;
+    }
+
+    private void takeSample() {
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        long transactionCount = ingest.getTransactionCount();
+        transactionsPerSecond =
+                1000 * (transactionCount - sampledTransactionCount) / Math.max(1, nowMillis - sampledMillis);
+        sampledTransactionCount = transactionCount;
+        sampledMillis = nowMillis;
+        latenciesMillis.sort(null);
+        publicationP99Millis = latenciesMillis.isEmpty()
+                ? timeline.getStallMillis()
+                : latenciesMillis.getLong(latenciesMillis.size() * 99 / 100);
+        latenciesMillis.clear();
+    }
+}
