@@ -19,12 +19,12 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
      */
     Branch applyPredicates() {
         List<Expression> matchTests = findCommonPredicates().stream()
-                .filter(requests.getFirst().getChain().matchTests()::contains)
                 .filter(stream::canBind)
+                .filter(requests.getFirst().getChain().matchTests()::contains)
                 .toList();
         List<Expression> enforced = Scalars.concatenate(matchTests, findEnforceablePredicates());
         List<ChainRequest> remaining = Scalars.mapAll(requests, request -> request.markFiltered(enforced, List.of()));
-        RowStream filtered = stream.filter(enforced).dropMeasureConditions(enforced);
+        RowStream filtered = stream.filter(enforced);
         List<List<Expression>> alternatives = remaining.stream()
                 .map(request -> request.findUnappliedPredicates(stream))
                 .distinct()
@@ -52,7 +52,7 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
         boolean isUnanimous = requests.stream()
                 .allMatch(request -> !request.getChain().defersErrors()
                         && getAvailablePredicates(request).equals(available));
-        if (!isUnanimous || !available.stream().allMatch(stream::canBind)) {
+        if (!isUnanimous) {
             return List.of();
         }
         boolean isLastFilter = requests.stream()

@@ -3,7 +3,6 @@ package dev.lockstep.optimizer.lowering;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.JoinChain;
@@ -158,7 +157,10 @@ record ChainRequest(
         return measures.stream().filter(measure -> !measure.isWeight()).toList();
     }
 
-    /** Adds what the rest of the chain needs from the sources up to {@code level}, as measures where {@code sumsEarly} allows. */
+    /**
+     * Adds what the rest of the chain needs from the sources up to {@code level}, as measures where {@code sumsEarly} allows.
+     * An open predicate becomes a boolean key, so that a later branch can still filter by it.
+     */
     void collectNeeds(int level, boolean sumsEarly, Needs needs) {
         Consumer<Expression> addKeys = expression -> Scalars.collectAvailableParts(expression, level, needs.keys());
         getChain().steps().stream()
@@ -166,21 +168,18 @@ record ChainRequest(
                 .forEach(step -> step.getChainExpressions().forEach(addKeys));
         outputs.forEach(addKeys);
         openTemporalFilters.forEach(filter -> addKeys.accept(filter.bound()));
+        openPredicates.forEach(addKeys);
         if (!isAggregation()) {
-            openPredicates.forEach(addKeys);
             return;
         }
         for (MeasureDefinition measure : listMeasures()) {
-            Expression term = measure.term();
-            if (sumsEarly && openTemporalFilters.isEmpty() && (term == null || Scalars.isAvailable(term, level))) {
-                MeasureDefinition partial =
-                        measure.retainConditions(condition -> Scalars.isAvailable(condition, level));
-                Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
-                if (!partial.isWeight()) {
-                    needs.measures().add(partial);
-                }
-            } else {
-                measure.getExpressions().forEach(addKeys);
+            MeasureDefinition unfiltered = measure.retainConditions(condition -> !openPredicates.contains(condition));
+            if (!sumsEarly
+                    || !openTemporalFilters.isEmpty()
+                    || !unfiltered.getExpressions().stream().allMatch(part -> Scalars.isAvailable(part, level))) {
+                unfiltered.getExpressions().forEach(addKeys);
+            } else if (!unfiltered.isWeight()) {
+                needs.measures().add(unfiltered);
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.lockstep.optimizer.lowering;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinStep;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /**
  * Requests that share one join, and thus one exchange and one copy of the left rows. Sharing must not multiply a request's
- * state: it joins a cluster whose columns already serve it, or one with the same filter and the same high-cardinality
+ * state: it joins a cluster whose columns already serve it apart from its predicates, or one with the same filter and the same high-cardinality
  * columns.
  */
 final class JoinCluster {
@@ -82,7 +83,7 @@ final class JoinCluster {
             return false;
         }
         boolean hasSameFilter = filter.equals(other.filter);
-        return ((hasSameFilter || filter.isEmpty()) && canCompute(other.keys))
+        return ((hasSameFilter || filter.isEmpty()) && canCompute(Sets.difference(other.keys, other.filter)))
                 || (hasSameFilter && getWideKeys().containsAll(other.getWideKeys()));
     }
 

@@ -211,18 +211,6 @@ record RowStream(
                 term == null ? new Measure.Weight() : new Measure.Value(bind(term)));
     }
 
-    /** Records that every row satisfies {@code conjuncts}, which therefore no longer distinguish measures. */
-    RowStream dropMeasureConditions(List<Expression> conjuncts) {
-        return new RowStream(
-                builder,
-                node,
-                bindings,
-                Scalars.mapAll(
-                        measures, measure -> measure.retainConditions(condition -> !conjuncts.contains(condition))),
-                predicates,
-                prefilters);
-    }
-
     /** Returns the stream hashed on exactly {@code keys}, which are columns of the node. */
     RowStream exchange(List<Expression> keys) {
         List<Integer> columns = findColumns(keys);
