@@ -93,6 +93,28 @@ public final class Shard implements AutoCloseable {
         reader.recordErrors(ViewErrors.listErrors(plans.getActiveGraph(), errors));
     }
 
+    /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may backfill. */
+    public boolean needsDeferredParts(StepInput input) {
+        return (input.catalog() != null || plans.isBackfilling()) && !tables.isLoaded();
+    }
+
+    /** Returns whether {@link #runStage} must wait for more of {@link ShardRestorer#getDeferredParts}. */
+    public boolean needsDeferredParts(int stage, List<byte[]> inbox) {
+        if (stage != PhysicalNode.SOURCE_STAGE || tables.isLoaded()) {
+            return false;
+        }
+        List<ByteReader> tableChanges = new ArrayList<>();
+        for (byte[] payload : inbox) {
+            for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
+                Section section = Section.readFrom(sections);
+                if (section.channel() == Section.TABLE_CHANGES) {
+                    tableChanges.add(section.body());
+                }
+            }
+        }
+        return tables.needsMissingRows(tableChanges);
+    }
+
     /** Starts a timestamp and returns its number of stages, which is the same on all shards. */
     public int beginStep(StepInput input) {
         checkBetweenSteps();

@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
+import dev.lockstep.state.checkpoint.PartQueue;
 import java.util.List;
 
 /**
@@ -37,6 +38,11 @@ public final class ShardRestorer implements AutoCloseable {
 
     public boolean isComplete() {
         return restorer.isComplete();
+    }
+
+    /** Returns the old rows of large keyless tables, to be loaded after {@link #finish} and before any checkpoint. */
+    public PartQueue getDeferredParts() {
+        return restorer.getDeferredParts();
     }
 
     /** Returns the shard, whose next step follows the checkpoint's timestamp. */

@@ -1,5 +1,7 @@
 package dev.lockstep.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -38,6 +40,7 @@ public final class ChunkLog {
     private final NavigableMap<Long, Long> sequenceLimitByTimestamp = new TreeMap<>();
 
     private NavigableSet<Long> replacedSinceMark = new TreeSet<>();
+    private MissingChunks missingChunks = MissingChunks.NONE;
     private long firstSequence;
     private int emptyPrefixLength;
     private long rowCount;
@@ -87,23 +90,39 @@ public final class ChunkLog {
     /** Appends a chunk and returns its sequence number. */
     public long append(Chunk chunk) {
         sequenceLimitByTimestamp.putIfAbsent(store.getTimestamp(), getSequenceLimit());
+        rowCount += chunk.rowCount();
         addresses.add(storeVersion(chunk, 0));
         return getSequenceLimit() - 1;
     }
 
-    /** Appends empty chunks up to {@code sequence}, so that a restored log keeps its numbering. */
-    public void skipTo(long sequence) {
-        if (addresses.isEmpty()) {
-            firstSequence = sequence;
-        } else {
-            addresses.size(Math.toIntExact(sequence - firstSequence));
-        }
+    /** Returns the chunks that a restore has yet to load, which must not be read. */
+    public MissingChunks getMissingChunks() {
+        return missingChunks;
+    }
+
+    /** Starts restoring an empty log with the numbering that it had. All its chunks are missing at first. */
+    public void beginRestore(MissingChunks chunks, long restoredRowCount) {
+        rowCount = restoredRowCount;
+        firstSequence = chunks.fromSequence();
+        addresses.size(Math.toIntExact(chunks.toSequence() - firstSequence));
+        setMissingChunks(chunks);
+    }
+
+    /** Stores a missing chunk, which is then readable at all timestamps once it is no longer listed as missing. */
+    public void restoreChunk(long sequence, Chunk chunk) {
+        long address = storeVersion(chunk, 0);
+        Memory.putWord(address, TIMESTAMP_WORD, 0);
+        addresses.set((int) (sequence - firstSequence), address);
+    }
+
+    public void setMissingChunks(MissingChunks chunks) {
+        missingChunks = chunks.isEmpty() ? MissingChunks.NONE : chunks;
     }
 
     /** Replaces a chunk that is not empty; {@link Chunk#EMPTY} removes it. */
     public void replace(long sequence, Chunk chunk) {
         long oldAddress = getAddress(sequence);
-        rowCount -= readRowCount(oldAddress);
+        rowCount += chunk.rowCount() - readRowCount(oldAddress);
         long newAddress = storeVersion(chunk, oldAddress);
         addresses.set((int) (sequence - firstSequence), newAddress);
         replacements.add(new Replacement(store.getTimestamp(), sequence, newAddress));
@@ -114,6 +133,7 @@ public final class ChunkLog {
 
     /** Returns a copy of the chunk as of a readable or pinned timestamp. */
     public Chunk read(long sequence, long timestamp) {
+        checkState(!missingChunks.contains(sequence), "sequence=%s of log=%s is not loaded", sequence, name);
         long address = getAddress(sequence);
         while (address != 0 && Memory.getWord(address, TIMESTAMP_WORD) > timestamp) {
             address = Memory.getWord(address, PREVIOUS_WORD);
@@ -152,7 +172,8 @@ public final class ChunkLog {
                 addresses.set((int) (replacement.sequence() - firstSequence), 0);
             }
         }
-        while (emptyPrefixLength < addresses.size() && addresses.getLong(emptyPrefixLength) == 0) {
+        while (getFirstSequence() < Math.min(getSequenceLimit(), missingChunks.fromSequence())
+                && addresses.getLong(emptyPrefixLength) == 0) {
             emptyPrefixLength++;
         }
         if (emptyPrefixLength > addresses.size() / 2) {
@@ -179,7 +200,6 @@ public final class ChunkLog {
         Memory.putWord(address, SORT_KEY_WORD, chunk.sortKey());
         Memory.putWord(address, COUNTS_WORD, (long) chunk.rowCount() << Integer.SIZE | bytes.length);
         Memory.putBytes(address + HEADER_BYTES, bytes);
-        rowCount += chunk.rowCount();
         return address;
     }
 

@@ -11,7 +11,7 @@ public record StateCapture(long timestamp, List<RowCapture> tables, List<LogCapt
      *
      * @param replacedSequences the chunks that were replaced or removed since the previous mark
      */
-    public record LogCapture(ChunkLog log, long sequenceLimit, NavigableSet<Long> replacedSequences) {}
+    public record LogCapture(ChunkLog log, long sequenceLimit, long rowCount, NavigableSet<Long> replacedSequences) {}
 
     @Override
     public void close() {

@@ -214,7 +214,7 @@ public final class StateStore implements AutoCloseable {
         deltaTables.values().forEach(table -> tableCaptures.add(table.beginCapture(isFull)));
         List<StateCapture.LogCapture> logCaptures = new ArrayList<>();
         for (ChunkLog log : logs.values()) {
-            logCaptures.add(new StateCapture.LogCapture(log, log.getSequenceLimit(), log.mark()));
+            logCaptures.add(new StateCapture.LogCapture(log, log.getSequenceLimit(), log.getRowCount(), log.mark()));
         }
         markTimestamp = timestamp;
         return new StateCapture(timestamp, tableCaptures, logCaptures, pin(timestamp));

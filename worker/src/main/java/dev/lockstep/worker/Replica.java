@@ -39,6 +39,7 @@ final class Replica {
 
     private final WorkerContext context;
     private final int groupIndex;
+    private final long startTimestamp;
     private final BlobAccess blobs;
     private final List<ShardThread> threads;
     private final Exchange exchange;
@@ -66,6 +67,7 @@ final class Replica {
         this.context = context;
         this.topology = topology;
         this.layout = layout;
+        this.startTimestamp = start;
         this.completedTimestamp = start;
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
@@ -156,7 +158,7 @@ final class Replica {
             return;
         }
         publisher.expireLeases();
-        boolean hasLostBlob = blobs.hasFailingRead() && topology.checkpoint().timestamp() > completedTimestamp;
+        boolean hasLostBlob = blobs.hasFailingRead() && topology.checkpoint().timestamp() > getOldestNeededTimestamp();
         if (!exchange.repair() || !records.repair() || hasLostBlob) {
             LOGGER.warn(
                     "The input or exchange messages of group={} after timestamp={} are gone; waiting for a newer checkpoint",
@@ -182,6 +184,13 @@ final class Replica {
     /** See {@link ShardThread#freeState}. */
     void freeState() {
         threads.forEach(ShardThread::freeState);
+    }
+
+    /** Returns the timestamp that this replica still reads blobs for; a newer checkpoint may have released them. */
+    private long getOldestNeededTimestamp() {
+        boolean isLoading =
+                threads.stream().anyMatch(thread -> !thread.getLoadCompletion().isDone());
+        return isLoading ? startTimestamp : completedTimestamp;
     }
 
     private void finishRestore(RestoredState state) {

@@ -39,6 +39,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -133,6 +134,26 @@ final class BankClient {
                         environment.getScheduler().scheduleRepeating(Duration.ofMillis(40), this::sendTransfer));
     }
 
+    /** Submits one transaction that does not change the accounts. */
+    CompletableFuture<Void> submitChanges(BiConsumer<Catalog, ChangeSegmentBuilder> writer) {
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        writer.accept(catalog, builder);
+        return submitTransaction(builder, List.of());
+    }
+
+    /** Returns the weights of a relation's first two columns, which must be integers, at the published timestamp. */
+    CompletableFuture<Map<List<Long>, Long>> scanPairs(String name) {
+        ReadRequest request = new ReadRequest(
+                catalog.getRelation(name).id(),
+                getPublishedTimestamp(),
+                Expressions.TRUE,
+                List.of(0, 1),
+                ReadRequest.START);
+        Map<List<Long>, Long> rows = new HashMap<>();
+        return collectScan(workers.startScan(request, OptionalLong.empty()), rows)
+                .thenApply(_ -> rows);
+    }
+
     void stopTraffic() {
         traffic.cancel();
     }
@@ -151,13 +172,9 @@ final class BankClient {
     }
 
     CompletableFuture<Void> verifyScan() {
-        ReadRequest request = new ReadRequest(
-                getViewId("branches"), getPublishedTimestamp(), Expressions.TRUE, List.of(0, 1), ReadRequest.START);
         Map<Long, Long> expected = new TreeMap<>();
         acknowledged.values().forEach(increments -> addIncrements(expected, increments));
-        Map<List<Long>, Long> rows = new HashMap<>();
-        return collectScan(workers.startScan(request, OptionalLong.empty()), rows)
-                .thenRun(() -> assertThat(rows).isEqualTo(toRows(expected)));
+        return scanPairs("branches").thenAccept(rows -> assertThat(rows).isEqualTo(toRows(expected)));
     }
 
     private CompletableFuture<Void> collectScan(CompletableFuture<ScanResult> scan, Map<List<Long>, Long> rows) {

@@ -130,6 +130,12 @@ public final class ShardReader {
     }
 
     private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
+        if (!table.isLoaded()) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "table \"%s\" is still being restored",
+                    table.getDefinition().name());
+        }
         Batch rows = new Batch(table.getDefinition().columns().size());
         long position = Math.max(request.position(), table.getFirstPosition());
         for (long limit = table.getPositionLimitAt(request.timestamp()); position < limit; position++) {

@@ -2,7 +2,6 @@ package dev.lockstep.dataflow.table;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.TableDefinition;
-import dev.lockstep.core.Words;
 import dev.lockstep.plan.catalog.TableRetention;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -66,9 +65,14 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
             expiryQueue = new ExpiryQueue();
             fillExpiryQueue(expiryQueue, retention.columnIndex());
         }
-        long cutoffMillis = context.timestamp() - retention.period().toMillis();
-        long cutoff = Math.max(Words.MIN_INLINE, TimeUnit.MILLISECONDS.toMicros(cutoffMillis));
-        deleteExpiredRows(expiryQueue, retention.columnIndex(), cutoff, context);
+        deleteExpiredRows(expiryQueue, retention.columnIndex(), getCutoff(context.timestamp()), context);
+    }
+
+    /** Returns the latest time of the retention column that has expired at {@code timestamp}. */
+    final long getCutoff(long timestamp) {
+        return retention == null
+                ? Long.MIN_VALUE
+                : TimeUnit.MILLISECONDS.toMicros(timestamp - retention.period().toMillis());
     }
 
     /** Returns the column that rows expire by, or -1. */

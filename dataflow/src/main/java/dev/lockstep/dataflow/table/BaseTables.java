@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * #receive} for what the other shards routed here and then {@link #apply}. What is routed is a sequence of
  *
  * <pre>
- * | the segment's order | byte count: 4 bytes | a {@link ChangeList} |
+ * | the segment's order | whether it edits a keyless table | byte count: 4 bytes | a {@link ChangeList} |
  * </pre>
  */
 public final class BaseTables {
@@ -52,6 +53,7 @@ public final class BaseTables {
     private final ChangeList decoded = new ChangeList();
     private final ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
+    private boolean hasOwnKeylessEdit;
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, Runnable loader) {}
@@ -103,7 +105,7 @@ public final class BaseTables {
      * @param writerByShard is asked only for other shards that get any changes
      */
     public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
-        if (shardCount == 1 && skipCount == 0) {
+        if (shardCount == 1 && skipCount == 0 && isLoaded()) {
             shares.add(new Share(order, () -> segment.appendTo(pending, codec, pool)));
             return;
         }
@@ -113,6 +115,7 @@ public final class BaseTables {
             if (shard == shardIndex) {
                 ChangeList copy = new ChangeList();
                 copy.appendAll(changes);
+                hasOwnKeylessEdit |= editsKeylessTable(changes);
                 shares.add(new Share(order, () -> pending.appendAll(copy)));
             } else {
                 writeShare(order, changes, writerByShard.apply(shard));
@@ -124,9 +127,34 @@ public final class BaseTables {
     public void receive(ByteReader reader) {
         while (reader.hasRemaining()) {
             long order = reader.readVarint();
+            reader.readBoolean();
             ByteReader changes = reader.readSlice(reader.readInt());
             shares.add(new Share(order, () -> pending.appendEncoded(changes, codec, pool)));
         }
+    }
+
+    /** Returns whether a restore has loaded all rows of the keyless tables. */
+    public boolean isLoaded() {
+        return streamKeylessTables().allMatch(KeylessTable::isLoaded);
+    }
+
+    /**
+     * Returns whether {@link #apply} would need rows that a restore has not loaded yet.
+     *
+     * @param inbox what {@link #receive} is about to get; it is consumed
+     */
+    public boolean needsMissingRows(List<ByteReader> inbox) {
+        boolean hasEdit = hasOwnKeylessEdit;
+        for (ByteReader reader : inbox) {
+            while (reader.hasRemaining()) {
+                reader.readVarint();
+                hasEdit |= reader.readBoolean();
+                reader.skip(reader.readInt());
+            }
+        }
+        return hasEdit
+                ? !isLoaded()
+                : streamKeylessTables().anyMatch(table -> table.mayExpireMissingRows(store.getTimestamp()));
     }
 
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
@@ -140,10 +168,26 @@ public final class BaseTables {
             }
         }
         shares.clear();
+        hasOwnKeylessEdit = false;
         if (pending.getChangeCount() > 0) {
             applyPending(context);
         }
         tables.values().forEach(table -> table.expireRows(context));
+    }
+
+    private Stream<KeylessTable> streamKeylessTables() {
+        return tables.values().stream().filter(KeylessTable.class::isInstance).map(KeylessTable.class::cast);
+    }
+
+    private boolean editsKeylessTable(ChangeList changes) {
+        for (ChangeList.Group group : changes.getGroups()) {
+            if (group.shape().getKind().isBroadcast()
+                    && !group.words().isEmpty()
+                    && tables.get(group.shape().getTableId()) instanceof KeylessTable) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private BaseTable createTable(TableDefinition definition) {
@@ -151,7 +195,10 @@ public final class BaseTables {
     }
 
     private void writeShare(long order, ChangeList changes, ByteWriter writer) {
-        int start = writer.writeVarint(order).writeInt(0).getSize();
+        int start = writer.writeVarint(order)
+                .writeBoolean(editsKeylessTable(changes))
+                .writeInt(0)
+                .getSize();
         changes.encode(codec, pool, writer);
         int end = writer.getSize();
         writer.setSize(start - Integer.BYTES);

@@ -11,6 +11,7 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.Words;
 import dev.lockstep.state.Chunk;
 import dev.lockstep.state.ChunkLog;
+import dev.lockstep.state.MissingChunks;
 import dev.lockstep.state.StateStore;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ public final class KeylessTable extends BaseTable {
     private final Batch deltaRows;
     private final TableDelta delta;
     private long deltaSequence;
+
+    /** The chunks that were not loaded when the expiry queue was last given any. */
+    private MissingChunks unscheduledChunks = MissingChunks.NONE;
 
     /** What a scan does to a row. */
     private enum Verdict {
@@ -64,6 +68,16 @@ public final class KeylessTable extends BaseTable {
     @Override
     public long getSizeBytes() {
         return log.getSizeBytes();
+    }
+
+    /** Returns whether a restore has loaded all rows. Until then they cannot be read, scanned or edited. */
+    public boolean isLoaded() {
+        return log.getMissingChunks().isEmpty();
+    }
+
+    /** Returns whether a row that is not loaded yet may expire at {@code timestamp}. */
+    boolean mayExpireMissingRows(long timestamp) {
+        return !isLoaded() && log.getMissingChunks().minSortKey() <= getCutoff(timestamp);
     }
 
     /** Returns a position below which no readable timestamp has rows. */
@@ -143,6 +157,10 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
+        scheduleChunks(
+                queue,
+                unscheduledChunks.fromSequence(),
+                Math.min(unscheduledChunks.toSequence(), log.getMissingChunks().fromSequence()));
         while (queue.hasDueEntry(cutoff)) {
             long sequence = queue.removeFirst();
             Batch kept =
@@ -155,16 +173,21 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void fillExpiryQueue(ExpiryQueue queue, int column) {
-        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
-            if (log.getRowCount(sequence) > 0) {
-                queue.add(log.getSortKey(sequence), sequence);
-            }
-        }
+        scheduleChunks(queue, log.getFirstSequence(), log.getSequenceLimit());
     }
 
     @Override
     void drop() {
         store.dropLog(log.getName());
+    }
+
+    private void scheduleChunks(ExpiryQueue queue, long fromSequence, long toSequence) {
+        for (long sequence = fromSequence; sequence < toSequence; sequence++) {
+            if (log.getRowCount(sequence) > 0) {
+                queue.add(log.getSortKey(sequence), sequence);
+            }
+        }
+        unscheduledChunks = log.getMissingChunks();
     }
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {

@@ -63,24 +63,30 @@ public record CheckpointManifest(
     }
 
     /** A chunk log; its runs are in sequence order, and all chunks outside them are empty. */
-    public record Log(String name, long sequenceLimit, List<ChunkRun> runs) {
+    public record Log(String name, long sequenceLimit, long rowCount, List<ChunkRun> runs) {
         private void writeTo(ByteWriter writer) {
-            writer.writeString(name).writeVarint(sequenceLimit).writeList(runs, ChunkRun::writeTo);
+            writer.writeString(name)
+                    .writeVarint(sequenceLimit)
+                    .writeVarint(rowCount)
+                    .writeList(runs, ChunkRun::writeTo);
         }
 
         private static Log readFrom(ByteReader reader) {
-            return new Log(reader.readString(), reader.readVarint(), reader.readList(ChunkRun::readFrom));
+            return new Log(
+                    reader.readString(), reader.readVarint(), reader.readVarint(), reader.readList(ChunkRun::readFrom));
         }
     }
 
-    /** The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}. */
-    public record ChunkRun(long fromSequence, long toSequence, Part part) {
+    /** The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}, and their least sort key. */
+    public record ChunkRun(long fromSequence, long toSequence, long minSortKey, Part part) {
         private void writeTo(ByteWriter writer) {
-            part.writeTo(writer.writeVarint(fromSequence).writeVarint(toSequence));
+            part.writeTo(
+                    writer.writeVarint(fromSequence).writeVarint(toSequence).writeSignedVarint(minSortKey));
         }
 
         private static ChunkRun readFrom(ByteReader reader) {
-            return new ChunkRun(reader.readVarint(), reader.readVarint(), Part.readFrom(reader));
+            return new ChunkRun(
+                    reader.readVarint(), reader.readVarint(), reader.readSignedVarint(), Part.readFrom(reader));
         }
     }
 

@@ -3,29 +3,32 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.Chunk;
 import dev.lockstep.state.ChunkLog;
+import dev.lockstep.state.MissingChunks;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Fills an empty store with one shard's share of a checkpoint that was written by any number of shards. Each shard
  * restores on its own thread: fetch {@link #getParts} and pass their bytes to {@link #acceptPart} in that order.
+ *
+ * <p>Steps rarely read old chunks, so large chunk logs are left for {@link #getDeferredParts}, which load while steps
+ * run. The time to the first step then depends on the keyed state alone. A rescaled checkpoint defers nothing.
  */
 public final class CheckpointRestorer {
+    private static final long MIN_DEFERRED_LOG_BYTES = 4 << 20;
+
     private final StateStore store;
     private final ShardRange range;
     private final List<CheckpointManifest> sources;
-    private final List<Part> parts = new ArrayList<>();
-    private final List<Consumer<ByteReader>> loaders = new ArrayList<>();
-    private int partIndex;
+    private final PartQueue requiredParts = new PartQueue();
+    private final PartQueue deferredParts = new PartQueue();
 
     /**
      * Creates the checkpoint's tables and logs in {@code store}.
@@ -55,21 +58,23 @@ public final class CheckpointRestorer {
     }
 
     public List<Part> getParts() {
-        return List.copyOf(parts);
+        return requiredParts.getParts();
     }
 
+    /** Returns whether steps can run. */
     public boolean isComplete() {
-        return partIndex == parts.size();
+        return requiredParts.isComplete();
     }
 
-    /** Loads the next part. If the bytes are not that part's, it throws DATA_CORRUPTED and changes nothing. */
+    /** See {@link PartQueue#acceptPart}. */
     public void acceptPart(byte[] bytes) {
-        if (!parts.get(partIndex).matches(bytes)) {
-            throw LockstepException.format(
-                    ErrorCode.DATA_CORRUPTED, "checkpoint part index=%d has a wrong size or checksum", partIndex);
-        }
-        loaders.get(partIndex++).accept(new ByteReader(bytes));
+        requiredParts.acceptPart(bytes);
         finishIfComplete();
+    }
+
+    /** Returns the parts of the {@link MissingChunks}, which may be loaded at any time, and must be before a checkpoint. */
+    public PartQueue getDeferredParts() {
+        return deferredParts;
     }
 
     private void checkSources() {
@@ -92,29 +97,58 @@ public final class CheckpointRestorer {
     private void planSource(CheckpointManifest source) {
         RowLoader rowLoader = new RowLoader(store, range, source, source.equals(sources.getFirst()));
         for (Part part : source.rowParts()) {
-            parts.add(part);
-            loaders.add(reader -> rowLoader.loadPart(reader, part.timestamp()));
+            requiredParts.add(part, reader -> rowLoader.loadPart(reader, part.timestamp()));
         }
         for (CheckpointManifest.Log log : source.logs()) {
-            ChunkLog target = store.openLog(log.name());
-            for (ChunkRun run : log.runs()) {
-                parts.add(run.part());
-                loaders.add(reader -> loadChunks(reader, source.range(), target));
+            if (isRescaled()) {
+                planRescaledLog(log, source.range());
+            } else {
+                planLog(log);
             }
         }
     }
 
-    /** Chunks have no key, so after rescaling they are dealt over the shards that overlap their source. */
-    private void loadChunks(ByteReader reader, ShardRange sourceRange, ChunkLog log) {
+    private void planLog(CheckpointManifest.Log source) {
+        ChunkLog log = store.openLog(source.name());
+        List<ChunkRun> runs = source.runs();
+        long sizeBytes = runs.stream().mapToLong(run -> run.part().sizeBytes()).sum();
+        long limit = source.sequenceLimit();
+        MissingChunks[] missingByRun = new MissingChunks[runs.size() + 1];
+        missingByRun[runs.size()] = new MissingChunks(limit, limit, Long.MAX_VALUE);
+        for (int index = runs.size() - 1; index >= 0; index--) {
+            long minSortKey = Math.min(runs.get(index).minSortKey(), missingByRun[index + 1].minSortKey());
+            missingByRun[index] = new MissingChunks(runs.get(index).fromSequence(), limit, minSortKey);
+        }
+        log.beginRestore(missingByRun[0], source.rowCount());
+        for (int index = 0; index < runs.size(); index++) {
+            MissingChunks remaining = missingByRun[index + 1];
+            (sizeBytes < MIN_DEFERRED_LOG_BYTES ? requiredParts : deferredParts)
+                    .add(runs.get(index).part(), reader -> {
+                        readChunks(reader, (chunk, sequence) -> log.restoreChunk(sequence, chunk));
+                        log.setMissingChunks(remaining);
+                    });
+        }
+    }
+
+    /** Chunks have no key, so they are dealt over the shards that overlap their source. */
+    private void planRescaledLog(CheckpointManifest.Log source, ShardRange sourceRange) {
+        ChunkLog log = store.openLog(source.name());
+        for (ChunkRun run : source.runs()) {
+            requiredParts.add(
+                    run.part(),
+                    reader -> readChunks(reader, (chunk, sequence) -> {
+                        if (range.contains(sourceRange.scatter(sequence))) {
+                            log.append(chunk);
+                        }
+                    }));
+        }
+    }
+
+    private static void readChunks(ByteReader reader, ObjLongConsumer<Chunk> consumer) {
         while (reader.hasRemaining()) {
             long sequence = reader.readVarint();
-            Chunk chunk = new Chunk(reader.readVarintAsInt(), reader.readSignedVarint(), reader.readBytes());
-            if (!isRescaled()) {
-                log.skipTo(sequence);
-            }
-            if (range.contains(sourceRange.scatter(sequence))) {
-                log.append(chunk);
-            }
+            consumer.accept(
+                    new Chunk(reader.readVarintAsInt(), reader.readSignedVarint(), reader.readBytes()), sequence);
         }
     }
 
@@ -125,7 +159,6 @@ public final class CheckpointRestorer {
         CheckpointManifest source = sources.getFirst();
         store.resetHistory(source.timestamp());
         if (!isRescaled()) {
-            source.logs().forEach(log -> store.openLog(log.name()).skipTo(log.sequenceLimit()));
             store.markCheckpoint();
         }
     }

@@ -27,9 +27,10 @@ final class LogWriter {
     private final Deque<ChunkRun> upcomingKeptRuns;
     private final List<NewRun> newRuns = new ArrayList<>();
     private long runStart;
+    private long runMinSortKey;
     private long sequence;
 
-    private record NewRun(long fromSequence, long toSequence, int partIndex) {}
+    private record NewRun(long fromSequence, long toSequence, long minSortKey, int partIndex) {}
 
     LogWriter(LogCapture capture, List<ChunkRun> baseRuns, long timestamp, PartBuffer buffer) {
         this.capture = capture;
@@ -67,17 +68,21 @@ final class LogWriter {
     CheckpointManifest.Log describe(List<byte[]> locators) {
         List<ChunkRun> runs = new ArrayList<>(keptRuns);
         for (NewRun run : newRuns) {
-            runs.add(
-                    new ChunkRun(run.fromSequence(), run.toSequence(), buffer.describePart(run.partIndex(), locators)));
+            runs.add(new ChunkRun(
+                    run.fromSequence(),
+                    run.toSequence(),
+                    run.minSortKey(),
+                    buffer.describePart(run.partIndex(), locators)));
         }
         runs.sort(Comparator.comparingLong(ChunkRun::fromSequence));
-        return new CheckpointManifest.Log(capture.log().getName(), capture.sequenceLimit(), runs);
+        return new CheckpointManifest.Log(capture.log().getName(), capture.sequenceLimit(), capture.rowCount(), runs);
     }
 
     private void writeChunk() {
         Chunk chunk = capture.log().read(sequence, timestamp);
         if (!chunk.isEmpty()) {
             runStart = buffer.isEmpty() ? sequence : runStart;
+            runMinSortKey = buffer.isEmpty() ? chunk.sortKey() : Math.min(runMinSortKey, chunk.sortKey());
             buffer.getWriter()
                     .writeVarint(sequence)
                     .writeVarint(chunk.rowCount())
@@ -89,7 +94,7 @@ final class LogWriter {
 
     private void endRun() {
         if (!buffer.isEmpty()) {
-            newRuns.add(new NewRun(runStart, sequence, buffer.getPartCount()));
+            newRuns.add(new NewRun(runStart, sequence, runMinSortKey, buffer.getPartCount()));
             buffer.seal();
         }
     }

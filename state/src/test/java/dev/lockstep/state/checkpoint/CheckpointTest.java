@@ -245,6 +245,8 @@ class CheckpointTest {
         CheckpointRestorer restorer = new CheckpointRestorer(store, range, manifests);
         restorer.getParts().forEach(part -> restorer.acceptPart(blobs.get(Ints.fromByteArray(part.locator()))));
         assertThat(restorer.isComplete()).isTrue();
+        PartQueue deferred = restorer.getDeferredParts();
+        deferred.getParts().forEach(part -> deferred.acceptPart(blobs.get(Ints.fromByteArray(part.locator()))));
         store.getPool().sweep();
         return store;
     }

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 public final class CheckpointLoader {
     private static final int READ_AHEAD_PART_COUNT = 8;
 
+    /** Deferred parts queue on the shard's thread with the stages of live steps. */
+    private static final int DEFERRED_READ_AHEAD_PART_COUNT = 2;
+
     /**
      * What a replica starts from.
      *
@@ -45,21 +48,25 @@ public final class CheckpointLoader {
     private final class ShardLoad {
         private final ShardThread thread;
         private final List<CheckpointManifest.Part> parts;
+        private final int readAheadCount;
+        private final Runnable listener;
         private final Map<Integer, byte[]> fetchedParts = new HashMap<>();
         private int requestedCount;
         private int submittedCount;
         private int loadedCount;
 
-        ShardLoad(ShardThread thread, List<CheckpointManifest.Part> parts) {
+        ShardLoad(ShardThread thread, List<CheckpointManifest.Part> parts, int readAheadCount, Runnable listener) {
+            this.readAheadCount = readAheadCount;
+            this.listener = listener;
             this.thread = thread;
             this.parts = parts;
         }
 
         void fetchParts() {
             if (loadedCount == parts.size()) {
-                thread.finishRestore(CheckpointLoader.this::handleRestoredShard);
+                listener.run();
             }
-            while (requestedCount < Math.min(parts.size(), loadedCount + READ_AHEAD_PART_COUNT)) {
+            while (requestedCount < Math.min(parts.size(), loadedCount + readAheadCount)) {
                 int index = requestedCount++;
                 BlobId blob =
                         GroupManifest.LOCATOR_CODEC.decode(parts.get(index).locator());
@@ -120,8 +127,23 @@ public final class CheckpointLoader {
                 .flatMap(manifest -> manifest.decodeShardManifests().stream())
                 .toList();
         for (ShardThread thread : threads) {
-            thread.beginRestore(shardManifests, parts -> new ShardLoad(thread, parts).fetchParts());
+            thread.beginRestore(
+                    shardManifests,
+                    parts -> new ShardLoad(thread, parts, READ_AHEAD_PART_COUNT, () -> finishShard(thread))
+                            .fetchParts());
         }
+    }
+
+    private void finishShard(ShardThread thread) {
+        thread.finishRestore((catalog, deferredParts) -> {
+            new ShardLoad(
+                            thread,
+                            deferredParts,
+                            DEFERRED_READ_AHEAD_PART_COUNT,
+                            () -> thread.getLoadCompletion().complete(null))
+                    .fetchParts();
+            handleRestoredShard(catalog);
+        });
     }
 
     private void handleRestoredShard(Catalog catalog) {

@@ -56,7 +56,7 @@ final class ShardUpload {
     void start(@Nullable CheckpointManifest base) {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
         nextTaskNanos = environment.getClock().getNanos();
-        scheduleTask();
+        thread.getLoadCompletion().thenRun(this::scheduleTask);
     }
 
     /** Call it between steps. */

@@ -10,12 +10,15 @@ import dev.lockstep.dataflow.StepInput;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.PartQueue;
 import dev.lockstep.transport.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Steps have priority. Background tasks, which are reads and checkpoint slices, run between steps: without limit
  * while no step waits, and otherwise for a fraction of the last step's duration, so that they never starve.
+ *
+ * <p>After a restore, deferred parts load between the stages. A stage that needs them is blocked until they have.
  */
 public final class ShardThread {
     private static final int BACKGROUND_SHARE_DIVISOR = 5;
@@ -37,10 +42,15 @@ public final class ShardThread {
     private volatile boolean isStepWaiting;
     private volatile boolean isClosed;
 
+    /** Confined to the event loop. */
+    private CompletableFuture<Void> loadCompletion = CompletableFuture.completedFuture(null);
+
     // Confined to the shard's thread.
     private final Deque<Runnable> backgroundTasks = new ArrayDeque<>();
     private @Nullable ShardRestorer restorer;
     private @Nullable Shard shard;
+    private PartQueue deferredParts = new PartQueue();
+    private @Nullable Runnable blockedStage;
     private boolean isInStep;
     private int stageCount;
     private long stepStartNanos;
@@ -68,35 +78,51 @@ public final class ShardThread {
                 receiver);
     }
 
+    /** Loads the next part: of those that {@link #beginRestore} returned, and later of the deferred ones. */
     public void restorePart(byte[] bytes, Runnable listener) {
         submitTask(
                 () -> {
-                    requireNonNull(restorer).acceptPart(bytes);
+                    if (restorer != null) {
+                        restorer.acceptPart(bytes);
+                    } else {
+                        loadDeferredPart(bytes);
+                    }
                     return listener;
                 },
                 Runnable::run);
     }
 
-    /** Creates the shard after the last part, and returns its active catalog. */
-    public void finishRestore(Consumer<Catalog> receiver) {
+    /** Creates the shard after the last required part, and returns its active catalog and its deferred parts. */
+    public void finishRestore(BiConsumer<Catalog, List<CheckpointManifest.Part>> receiver) {
+        loadCompletion = new CompletableFuture<>();
         submitTask(
                 () -> {
                     shard = restorer == null ? new Shard(configuration) : restorer.finish();
+                    deferredParts = restorer == null ? deferredParts : restorer.getDeferredParts();
                     restorer = null;
-                    return shard.getActiveCatalog();
+                    return Map.entry(shard.getActiveCatalog(), deferredParts.getParts());
                 },
-                receiver);
+                restored -> receiver.accept(restored.getKey(), restored.getValue()));
+    }
+
+    /** Returns the future that the loader completes after the last deferred part. */
+    public CompletableFuture<Void> getLoadCompletion() {
+        return loadCompletion;
     }
 
     /** Begins a step and runs its stage 0. {@code input} is evaluated on the shard's thread. */
     public void beginStep(Supplier<StepInput> input, Consumer<StageResult> receiver) {
         isStepWaiting = true;
-        submitTask(
+        submitStage(
                 () -> {
                     isStepWaiting = false;
+                    StepInput stepInput = input.get();
+                    if (getShard().needsDeferredParts(stepInput)) {
+                        return null;
+                    }
                     isInStep = true;
                     stepStartNanos = environment.getClock().getNanos();
-                    stageCount = getShard().beginStep(input.get());
+                    stageCount = getShard().beginStep(stepInput);
                     return new StageResult(getShard().runStage(0, List.of()), null);
                 },
                 receiver);
@@ -104,8 +130,11 @@ public final class ShardThread {
 
     /** Runs a stage after the first, and finishes the step if that stage is the last. */
     public void runStage(int stage, List<byte[]> inbox, Consumer<StageResult> receiver) {
-        submitTask(
+        submitStage(
                 () -> {
+                    if (getShard().needsDeferredParts(stage, inbox)) {
+                        return null;
+                    }
                     byte[][] outbox = getShard().runStage(stage, inbox);
                     return new StageResult(outbox, stage == stageCount - 1 ? finishStep() : null);
                 },
@@ -167,6 +196,33 @@ public final class ShardThread {
         isInStep = false;
         return new FinishedStep(
                 output, getShard().getActiveCatalog(), getShard().isBackfilling());
+    }
+
+    private void loadDeferredPart(byte[] bytes) {
+        deferredParts.acceptPart(bytes);
+        Runnable retry = blockedStage;
+        blockedStage = null;
+        if (retry != null) {
+            retry.run();
+        }
+    }
+
+    /** {@code attempt} returns null if it is blocked, and is then repeated after each deferred part. */
+    private void submitStage(Supplier<@Nullable StageResult> attempt, Consumer<StageResult> receiver) {
+        executor.execute(() -> attemptStage(attempt, receiver));
+    }
+
+    private void attemptStage(Supplier<@Nullable StageResult> attempt, Consumer<StageResult> receiver) {
+        if (isClosed) {
+            return;
+        }
+        StageResult result = attempt.get();
+        if (result == null) {
+            blockedStage = () -> attemptStage(attempt, receiver);
+        } else {
+            runOnEventLoop(() -> receiver.accept(result));
+        }
+        runBackgroundTasks();
     }
 
     private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
