@@ -17,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -34,6 +35,7 @@ final class EventStreamSink extends ChannelFeedSink {
     private final List<FeedView> views;
     private final byte[][] quotedNames;
     private final long maxSnapshotRowCount;
+    private final BitSet writtenViews = new BitSet();
     private long snapshotRowCount;
     private boolean isInEvent;
     private boolean isResponseComplete;
@@ -58,7 +60,7 @@ final class EventStreamSink extends ChannelFeedSink {
         exchange.sendResponse(
                 HttpResponseStatus.OK,
                 CONTENT_TYPE,
-                (RETRY_FIELD + ": " + failure.getCode().getWireName() + "\n\n").getBytes(UTF_8));
+                (RETRY_FIELD + ": " + failure.getCode().getWireName() + "\n").getBytes(UTF_8));
     }
 
     @Override
@@ -70,7 +72,7 @@ final class EventStreamSink extends ChannelFeedSink {
     protected void encodeStart(ByteWriter writer) {
         exchange.setHeader("x-accel-buffering", "no");
         exchange.startStream(CONTENT_TYPE);
-        JsonSupport.writeAscii(RETRY_FIELD + "\n", writer);
+        JsonSupport.writeAscii(RETRY_FIELD, writer);
     }
 
     @Override
@@ -89,6 +91,9 @@ final class EventStreamSink extends ChannelFeedSink {
         event.parts().forEach(part -> writePart(part, writer));
         isInEvent = !event.isComplete();
         if (event.isComplete()) {
+            if (event.isSnapshot()) {
+                writeEmptyViews(event.errors(), writer);
+            }
             closeChanges(writer);
             writeErrors(event.errors(), writer);
             JsonSupport.writeAscii("}\n", writer);
@@ -168,6 +173,15 @@ final class EventStreamSink extends ChannelFeedSink {
             openViewIndex = part.viewIndex();
         }
         writer.writeRaw(part.bytes());
+        writtenViews.set(part.viewIndex());
+    }
+
+    /** A snapshot names every view that is not in error, even if it has no rows. */
+    private void writeEmptyViews(List<FeedEvent.ViewError> errors, ByteWriter writer) {
+        errors.forEach(error -> writtenViews.set(error.viewIndex()));
+        for (int index = writtenViews.nextClearBit(0); index < views.size(); index = writtenViews.nextClearBit(index)) {
+            writePart(new FeedEvent.Part(index, 0, new byte[0]), writer);
+        }
     }
 
     private void closeChanges(ByteWriter writer) {

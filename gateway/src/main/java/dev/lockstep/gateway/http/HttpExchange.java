@@ -3,6 +3,7 @@ package dev.lockstep.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.lockstep.change.json.JsonInput;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -107,7 +108,7 @@ final class HttpExchange {
                     .orElseThrow(() ->
                             new LockstepException(ErrorCode.INVALID_REQUEST, "the request body must be a JSON object"));
         } catch (JsonProcessingException malformed) {
-            throw JsonSupport.toLockstepException(malformed);
+            throw JsonInput.toLockstepException(malformed);
         } catch (CharConversionException malformed) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "the request body is not UTF-8", malformed);
         }

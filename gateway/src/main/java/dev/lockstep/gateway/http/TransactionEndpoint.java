@@ -2,17 +2,18 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.json.JsonTransactionReader;
+import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.gateway.ingest.ValidSegment;
-import dev.lockstep.gateway.json.JsonTransactionReader;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogTable;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
@@ -111,15 +112,15 @@ record TransactionEndpoint(Gateway gateway) {
             stream.refuseNext(refusal);
         }
 
-        private CatalogTable resolveTable(String name) {
+        private TargetTable resolveTable(String name) {
             String foldedName = name.toLowerCase(Locale.ROOT);
             if (catalog.findRelation(name) == null && catalog.findRelation(foldedName) == null) {
                 catalog = gateway.fetchCatalog().join();
             }
             String resolvedName =
                     catalog.findRelation(name) == null && catalog.findRelation(foldedName) != null ? foldedName : name;
-            return catalog.getTable(ValidSegment.getWritableTable(catalog, userName, resolvedName)
-                    .id());
+            TableDefinition table = ValidSegment.getWritableTable(catalog, userName, resolvedName);
+            return new TargetTable(table, catalog.getTable(table.id()).defaults());
         }
 
         private void sendFullBuilder() {

@@ -1,5 +1,6 @@
-package dev.lockstep.gateway.json;
+package dev.lockstep.change.json;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -7,7 +8,6 @@ import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.plan.catalog.CatalogTable;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * a change may come in any order. One thread owns a reader.
  */
 public final class JsonTransactionReader {
+    private static final JsonFactory FACTORY = JsonInput.createFactory();
     private static final int MAX_DEFERRED_CHARACTERS = 32 << 20;
     private static final int DEFERRED_OVERHEAD_CHARACTERS = 64;
 
@@ -30,7 +31,7 @@ public final class JsonTransactionReader {
     private record DeferredValue(ChangeDraft.Role role, String columnName, JsonToken token, char[] text) {}
 
     private final ChangeSegmentBuilder builder;
-    private final Function<String, CatalogTable> tableResolver;
+    private final Function<String, TargetTable> tableResolver;
     private final Runnable fullHandler;
     private final Map<String, JsonTable> tablesByName = new HashMap<>();
     private final List<DeferredValue> deferredValues = new ArrayList<>();
@@ -41,7 +42,7 @@ public final class JsonTransactionReader {
      * @param fullHandler called between two changes whenever the builder is full
      */
     public JsonTransactionReader(
-            ChangeSegmentBuilder builder, Function<String, CatalogTable> tableResolver, Runnable fullHandler) {
+            ChangeSegmentBuilder builder, Function<String, TargetTable> tableResolver, Runnable fullHandler) {
         this.builder = builder;
         this.tableResolver = tableResolver;
         this.fullHandler = fullHandler;
@@ -54,7 +55,7 @@ public final class JsonTransactionReader {
      * @throws LockstepException that names the position, column and value if the transaction is invalid
      */
     public boolean readTransaction(InputStream input) throws IOException {
-        try (JsonParser parser = JsonSupport.FACTORY.createParser(input)) {
+        try (JsonParser parser = FACTORY.createParser(input)) {
             if (parser.nextToken() == null) {
                 return false;
             }
@@ -71,7 +72,7 @@ public final class JsonTransactionReader {
             }
             return true;
         } catch (JsonProcessingException malformed) {
-            throw JsonSupport.toLockstepException(malformed);
+            throw JsonInput.toLockstepException(malformed);
         } catch (CharConversionException malformed) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "the input is not UTF-8", malformed);
         }
@@ -146,8 +147,8 @@ public final class JsonTransactionReader {
         JsonTable table = tablesByName.get(name);
         if (table == null) {
             // Keyed by the resolved name, so that spellings of one name cannot fill the map.
-            CatalogTable definition = tableResolver.apply(name);
-            table = tablesByName.computeIfAbsent(definition.name(), _ -> new JsonTable(definition, builder));
+            TargetTable target = tableResolver.apply(name);
+            table = tablesByName.computeIfAbsent(target.definition().name(), _ -> new JsonTable(target, builder));
         }
         table.clear();
         for (DeferredValue value : deferredValues) {

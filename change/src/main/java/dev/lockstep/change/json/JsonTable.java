@@ -1,11 +1,13 @@
-package dev.lockstep.gateway.json;
+package dev.lockstep.change.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
@@ -14,9 +16,9 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.text.TextInput;
-import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,7 +29,8 @@ final class JsonTable {
 
     final ChangeDraft draft;
 
-    private final CatalogTable table;
+    private final TableDefinition table;
+    private final List<Expression> defaults;
     private final ValuePool pool;
     private final DataType[] types;
     private final Map<String, Integer> indexesByName = new HashMap<>();
@@ -35,17 +38,18 @@ final class JsonTable {
     private final BitSet givenColumns = new BitSet();
     private byte[] asciiScratch = new byte[64];
 
-    JsonTable(CatalogTable table, ChangeSegmentBuilder builder) {
-        this.table = table;
-        this.draft = new ChangeDraft(table.definition(), builder);
+    JsonTable(TargetTable target, ChangeSegmentBuilder builder) {
+        this.table = target.definition();
+        this.defaults = target.defaults();
+        this.draft = new ChangeDraft(table, builder);
         this.pool = builder.getPool();
-        this.types = table.getColumnTypes().toArray(DataType[]::new);
+        this.types = table.columns().stream().map(Column::type).toArray(DataType[]::new);
         for (int index = 0; index < types.length; index++) {
             indexesByName.put(table.columns().get(index).name().intern(), index);
         }
         this.defaultedColumns = IntStream.range(0, types.length)
                 .filter(index ->
-                        !(table.defaults().get(index) instanceof Expression.Literal literal && literal.value() == null))
+                        !(defaults.get(index) instanceof Expression.Literal literal && literal.value() == null))
                 .toArray();
     }
 
@@ -59,7 +63,7 @@ final class JsonTable {
     int getColumnIndex(String name) {
         Integer index = indexesByName.get(name);
         index = index != null ? index : indexesByName.get(name.toLowerCase(Locale.ROOT));
-        return index != null ? index : table.definition().getColumnIndex(name);
+        return index != null ? index : table.getColumnIndex(name);
     }
 
     /** Puts the scalar with this token type and text. */
@@ -83,7 +87,7 @@ final class JsonTable {
     /** Gives the omitted columns of an insert their defaults. */
     void putDefaults() {
         for (int column : defaultedColumns) {
-            Expression value = table.defaults().get(column);
+            Expression value = defaults.get(column);
             if (givenColumns.get(column)) {
                 continue;
             }

@@ -1,0 +1,17 @@
+package dev.lockstep.change.json;
+
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.Expression;
+import java.util.List;
+
+/** A table that JSON changes may write, with the value of each column that an insert omits. */
+public record TargetTable(TableDefinition definition, List<Expression> defaults) {
+    /** Returns a table whose omitted columns are NULL. */
+    public static TargetTable of(TableDefinition definition) {
+        return new TargetTable(
+                definition,
+                definition.columns().stream()
+                        .<Expression>map(column -> new Expression.Literal(null, column.type()))
+                        .toList());
+    }
+}
