@@ -15,17 +15,22 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * An admitted member's Raft messages. It enforces the rules of the {@link RestartGate} on them and holds each response
  * back until the state that it reports is durable.
  */
 final class RaftPeers implements Transport {
-    private final Messenger messenger;
+    private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 25;
+
+private final Messenger messenger;
     private final RaftStorage storage;
     private final MemberSamples samples;
     private final RestartGate gate;
     private final Member local;
+private final Map<Member, Long> lastAppendMillis = new HashMap<>();
 
     RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local) {
         this.messenger = messenger;
@@ -38,7 +43,10 @@ final class RaftPeers implements Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
         Body body = RaftModels.convertMessage(message);
-        if (body instanceof Append || body instanceof Install) {
+        if (body instanceof Append append && isRedundant((Member) target, append)) {
+return;
+}
+if (body instanceof Append || body instanceof Install) {
             sendEnvelope((Member) target, message.getTerm(), body);
         } else if (!isBelowFloor(body)) {
             storage.runWhenDurable(() -> sendEnvelope((Member) target, message.getTerm(), body));
@@ -85,7 +93,21 @@ final class RaftPeers implements Transport {
         }
     }
 
-    private boolean isCurrent(Roster roster, int index) {
+    /**
+ * After each commit MicroRaft sends an empty append that only carries the commit index and awaits no response. The
+ * next entry or heartbeat carries that index too, and dropping the append halves the messages for each timestamp.
+ */
+private boolean isRedundant(Member target, Append append) {
+long nowMillis = messenger.getEnvironment().getClock().getMonotonicMillis();
+Long lastMillis = lastAppendMillis.get(target);
+if (append.round().flowControlNumber() == 0 && lastMillis != null && nowMillis - lastMillis < MIN_HEARTBEAT_INTERVAL_MILLIS) {
+return true;
+}
+lastAppendMillis.put(target, nowMillis);
+return false;
+}
+
+private boolean isCurrent(Roster roster, int index) {
         return roster.getIncarnation(index)
                 .equals(storage.getMetadata().roster().getIncarnation(index));
     }

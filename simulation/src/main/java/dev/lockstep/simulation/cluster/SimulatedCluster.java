@@ -135,7 +135,8 @@ public final class SimulatedCluster implements AutoCloseable {
         simulation.getNodes().forEach(SimulatedNode::kill);
     }
 
-    private SimulatedNode addNode(NodeRole role) {
+    /** Adds one more machine of a role that already has some. */
+public SimulatedNode addNode(NodeRole role) {
         Address address = createAddress(role, createdCounts.merge(role, 1, Integer::sum) - 1);
         NodeDescriptor descriptor = new NodeDescriptor(address.host(), role, "", address.host());
         Consumer<NodeProcess> starter = requireNonNull(startersByRole.get(role));

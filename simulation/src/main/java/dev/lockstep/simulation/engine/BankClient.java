@@ -1,0 +1,85 @@
+package dev.lockstep.simulation.engine;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client outside the cluster. It acts at random intervals on one gateway at a time, and moves to another when that
+ * one fails or stays silent. It does not tell the silent gateway, which may therefore wake up and continue its work.
+ */
+abstract class BankClient {
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(1_500).toNanos();
+
+    final Simulation simulation;
+    final RandomGenerator random;
+    final BankOracle oracle;
+
+    private final Supplier<Gateway> gateways;
+    private final long meanIntervalMillis;
+    private @Nullable Gateway gateway;
+    private long lastResponseNanos;
+    private long progressTimestamp;
+
+    BankClient(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways, long meanIntervalMillis) {
+        this.simulation = simulation;
+        this.random = simulation.getRandom();
+        this.oracle = oracle;
+        this.gateways = gateways;
+        this.meanIntervalMillis = meanIntervalMillis;
+    }
+
+    /** Starts using {@code newGateway}, whose catalog has the schema, and forgets the previous one. */
+    abstract void connect(Gateway newGateway);
+
+    abstract void act(Gateway currentGateway);
+
+    final void start() {
+        if (simulation.getNanos() - lastResponseNanos > SILENCE_TIMEOUT_NANOS) {
+            disconnect();
+        }
+        if (gateway != null) {
+            act(gateway);
+        } else {
+            Gateway candidate = gateways.get();
+            if (candidate.getCachedCatalog().findRelation(BankRelation.TOTAL.getSqlName()) != null) {
+                gateway = candidate;
+                lastResponseNanos = simulation.getNanos();
+                connect(candidate);
+            }
+        }
+        simulation.schedule(Duration.ofMillis(random.nextLong(2 * meanIntervalMillis)), this::start);
+    }
+
+    /** Returns the newest timestamp at which an operation of this client succeeded. */
+    final long getProgressTimestamp() {
+        return progressTimestamp;
+    }
+
+    final void recordProgress(long timestamp) {
+        progressTimestamp = Math.max(progressTimestamp, timestamp);
+        lastResponseNanos = simulation.getNanos();
+    }
+
+    final void disconnect() {
+        gateway = null;
+    }
+
+    /** Runs a gateway's callback outside that gateway, where none of its futures can absorb a failed check. */
+    final void deliver(Runnable callback) {
+        simulation.schedule(Duration.ZERO, callback);
+    }
+
+    /** Fails the run unless a retry can fix {@code failure} or its code is one of {@code expectedCodes}. */
+    static void checkFailure(Throwable failure, Collection<ErrorCode> expectedCodes) {
+        LockstepException exception = LockstepException.from(failure);
+        if (!exception.getCode().isRetryable() && !expectedCodes.contains(exception.getCode())) {
+            throw new AssertionError("a client got code=%s: %s".formatted(exception.getCode(), exception.getMessage()), failure);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package dev.lockstep.simulation.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.simulation.Invariant;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Checks what the clients observe against a from-scratch evaluation of the log.
+ *
+ * <p>It reads the order of the transactions from the sequencers, on a machine that no fault strikes. An observation is
+ * checked as soon as the record of its timestamp is known there.
+ */
+final class BankOracle {
+    private static final Duration FETCH_INTERVAL = Duration.ofMillis(100);
+
+    private record TransactionId(String producer, long sequence) {}
+
+    private record Position(long timestamp, int index) {}
+
+    private final Simulation simulation;
+    private final Map<TransactionId, List<BankChange>> transactions = new HashMap<>();
+    private final Map<TransactionId, Position> positions = new HashMap<>();
+    private final NavigableMap<Long, BankState> states = new TreeMap<>(Map.of(0L, new BankState()));
+    private final NavigableMap<Long, List<Runnable>> pendingChecks = new TreeMap<>();
+    private final NavigableMap<Long, Long> seenTimestampsByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+    BankOracle(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    void followLog(Environment environment, SequencerClient sequencers) {
+        environment.getScheduler().scheduleRepeating(FETCH_INTERVAL, () ->
+                environment.whenComplete(sequencers.fetchRecords(states.lastKey(), 1_000), records -> records.forEach(this::applyRecord), failure -> {
+                    if (!LockstepException.from(failure).getCode().isRetryable()) {
+                        environment.halt(failure);
+                    }
+                }));
+    }
+
+    /** Returns the newest timestamp that any client had seen {@code age} ago. */
+    long getSeenTimestamp(Duration age) {
+        return requireNonNull(seenTimestampsByNanos.floorEntry(simulation.getNanos() - age.toNanos())).getValue();
+    }
+
+    /** Returns the timestamp through which all observations are checked. */
+    long getCheckedTimestamp() {
+        return states.lastKey();
+    }
+
+    void observeSubmission(String producer, long sequence, List<BankChange> changes) {
+        transactions.put(new TransactionId(producer, sequence), changes);
+    }
+
+    void observeAcknowledgment(String producer, long sequence, long timestamp, int index) {
+        TransactionId id = new TransactionId(producer, sequence);
+        checkAt(timestamp, () -> Invariant.ACKNOWLEDGED_IS_SAVED.check(
+                new Position(timestamp, index).equals(positions.get(id)),
+                "%s was acknowledged at timestamp=%d, index=%d, but the log has it at %s",
+                id,
+                timestamp,
+                index,
+                positions.get(id)));
+    }
+
+    void observeRows(String client, BankRelation relation, long timestamp, RowMultiset rows) {
+        checkAt(timestamp, () -> {
+            RowMultiset expected = relation.evaluateRows(requireNonNull(states.get(timestamp)));
+            Invariant.FROM_SCRATCH_EQUALITY.check(
+                    expected.equals(rows), "%s saw %s at timestamp=%d as %s instead of %s", client, relation, timestamp, rows, expected);
+        });
+    }
+
+    /** Checks that an unmerged feed skipped no timestamp between two of its events. */
+    void observeFeedStep(long previousTimestamp, long timestamp) {
+        checkAt(timestamp, () -> Invariant.EXACTLY_ONCE_FEED.check(
+                Objects.equals(states.lowerKey(timestamp), previousTimestamp),
+                "a feed went from timestamp=%d to timestamp=%d",
+                previousTimestamp,
+                timestamp));
+    }
+
+    private void checkAt(long timestamp, Runnable check) {
+        if (timestamp > getSeenTimestamp(Duration.ZERO)) {
+            seenTimestampsByNanos.put(simulation.getNanos(), timestamp);
+        }
+        pendingChecks.computeIfAbsent(timestamp, _ -> new ArrayList<>()).add(check);
+        runChecks();
+    }
+
+    private void runChecks() {
+        while (!pendingChecks.isEmpty() && pendingChecks.firstKey() <= states.lastKey()) {
+            Map.Entry<Long, List<Runnable>> checks = pendingChecks.pollFirstEntry();
+            Invariant.RECORD_AGREEMENT.check(
+                    states.containsKey(checks.getKey()), "a client saw timestamp=%d, which is not in the log", checks.getKey());
+            checks.getValue().forEach(Runnable::run);
+        }
+    }
+
+    private void applyRecord(TimestampRecord record) {
+        if (record.previousTimestamp() != states.lastKey()) {
+            return;
+        }
+        BankState previous = states.lastEntry().getValue();
+        BankState state = record.entries().isEmpty() ? previous : previous.copyState();
+        int index = 0;
+        for (InputEntry entry : record.entries()) {
+            for (long sequence = entry.getFirstAppliedSequence(); sequence <= entry.getLastSequence(); sequence++) {
+                applyTransaction(state, new TransactionId(requireNonNull(entry.producer()), sequence), new Position(record.timestamp(), index++));
+            }
+        }
+        states.put(record.timestamp(), state);
+        runChecks();
+    }
+
+    private void applyTransaction(BankState state, TransactionId id, Position position) {
+        boolean isNext = id.sequence() == 1 || positions.containsKey(new TransactionId(id.producer(), id.sequence() - 1));
+        Invariant.EXACTLY_ONCE_INPUT.check(isNext && positions.put(id, position) == null, "%s is repeated or out of order", id);
+        requireNonNull(transactions.get(id)).forEach(change -> change.applyTo(state));
+    }
+}

@@ -1,0 +1,79 @@
+package dev.lockstep.simulation.engine;
+
+import dev.lockstep.simulation.engine.BankState.Account;
+import dev.lockstep.simulation.engine.BankState.Posting;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The bank's tables and views: for each its SQL definition, and its from-scratch evaluation in {@link #evaluateRows}. */
+enum BankRelation {
+    ACCOUNTS("CREATE TABLE accounts (id bigint PRIMARY KEY, branch bigint, owner text, balance bigint)"),
+    BRANCHES("CREATE TABLE branches (id bigint PRIMARY KEY, region text)"),
+    POSTINGS("CREATE TABLE postings (account_id bigint, amount bigint)"),
+    TOTAL("CREATE MATERIALIZED VIEW total AS SELECT count(*), coalesce(sum(balance), 0) FROM accounts"),
+    REGIONS("""
+            CREATE MATERIALIZED VIEW regions AS SELECT region, sum(balance), max(balance)
+            FROM accounts JOIN branches ON branch = branches.id GROUP BY region"""),
+    RICHEST("CREATE MATERIALIZED VIEW richest AS SELECT id, owner FROM accounts ORDER BY balance DESC, id LIMIT 3"),
+    /** Created and dropped again and again under load, and with a history that expires during a run. */
+    POSTED("""
+            CREATE MATERIALIZED VIEW posted WITH (history_retention = '2 seconds') AS SELECT owner, sum(amount)
+            FROM postings JOIN accounts ON account_id = id GROUP BY owner""");
+
+    static final List<BankRelation> VIEWS = List.of(TOTAL, REGIONS, RICHEST, POSTED);
+
+    private final String definition;
+
+    BankRelation(String definition) {
+        this.definition = definition;
+    }
+
+    String getDefinition() {
+        return definition;
+    }
+
+    String getSqlName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    RowMultiset evaluateRows(BankState state) {
+        RowMultiset rows = new RowMultiset();
+        Collection<Account> accounts = state.accounts.values();
+        switch (this) {
+            case ACCOUNTS -> accounts.forEach(row -> rows.addRow(row.id(), row.branch(), row.owner(), row.balance()));
+            case BRANCHES -> state.regionsByBranch.forEach(rows::addRow);
+            case POSTINGS -> state.postings.forEach(row -> rows.addRow(row.accountId(), row.amount()));
+            case TOTAL -> rows.addRow(accounts.size(), accounts.stream().mapToLong(Account::balance).sum());
+            case REGIONS -> summarize(accounts, row -> state.regionsByBranch.get(row.branch()), Account::balance)
+                    .forEach((region, balances) -> rows.addRow(region, balances.getSum(), balances.getMax()));
+            case RICHEST -> accounts.stream()
+                    .sorted(Comparator.comparingLong(Account::balance).reversed().thenComparingLong(Account::id))
+                    .limit(3)
+                    .forEach(row -> rows.addRow(row.id(), row.owner()));
+            case POSTED -> summarize(state.postings, row -> findOwner(state, row), Posting::amount)
+                    .forEach((owner, amounts) -> rows.addRow(owner, amounts.getSum()));
+        }
+        return rows;
+    }
+
+    private static @Nullable String findOwner(BankState state, Posting posting) {
+        Account account = state.accounts.get(posting.accountId());
+        return account == null ? null : account.owner();
+    }
+
+    /** Groups {@code rows} by a joined key, leaving out those without a match. */
+    private static <T> Map<String, LongSummaryStatistics> summarize(
+            Collection<T> rows, Function<T, @Nullable String> joinedKey, ToLongFunction<T> value) {
+        return rows.stream()
+                .filter(row -> joinedKey.apply(row) != null)
+                .collect(Collectors.groupingBy(joinedKey, Collectors.summarizingLong(value)));
+    }
+}

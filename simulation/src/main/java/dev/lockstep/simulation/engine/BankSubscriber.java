@@ -1,0 +1,146 @@
+package dev.lockstep.simulation.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.feed.FeedSink;
+import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.simulation.Invariant;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Integrates a feed of several views across reconnects, and now and then stops reading for a while. */
+final class BankSubscriber extends BankClient {
+    private static final List<ErrorCode> TRANSIENT_VIEW_CODES =
+            List.of(ErrorCode.VIEW_DROPPED, ErrorCode.UNDEFINED_TABLE, ErrorCode.CURSOR_EXPIRED);
+
+    private final List<BankRelation> relations;
+    private final long minIntervalMillis;
+    private List<FeedView> views = List.of();
+    private List<RowMultiset> contents = List.of();
+    private @Nullable Long cursor;
+    private @Nullable Connection connection;
+
+    private final class Connection implements FeedSink {
+        final long minSnapshotTimestamp = oracle.getSeenTimestamp(Duration.ZERO);
+        final List<FeedEvent.Part> parts = new ArrayList<>();
+        final FeedService.Feed feed;
+        boolean isReading = true;
+
+        Connection(Gateway gateway) {
+            feed = gateway.getFeeds().openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis), this);
+        }
+
+        @Override
+        public FeedFormat getFormat() {
+            return ColumnarFormat.INSTANCE;
+        }
+
+        @Override
+        public boolean isWritable() {
+            return isReading;
+        }
+
+        @Override
+        public void handleStart() {}
+
+        @Override
+        public void handleEvent(FeedEvent event) {
+            deliver(() -> {
+                parts.addAll(event.parts());
+                if (connection == this && event.isComplete()) {
+                    applyEvent(event, this);
+                    parts.clear();
+                }
+            });
+        }
+
+        @Override
+        public void handleFailure(LockstepException failure) {
+            deliver(() -> {
+                if (connection == this) {
+                    checkFailure(failure, relations.contains(BankRelation.POSTED) ? TRANSIENT_VIEW_CODES : List.of());
+                    cursor = failure.getCode().isRetryable() ? cursor : null;
+                    disconnect();
+                }
+            });
+        }
+    }
+
+    BankSubscriber(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways, List<BankRelation> relations, long minIntervalMillis) {
+        super(simulation, oracle, gateways, 100);
+        this.relations = relations;
+        this.minIntervalMillis = minIntervalMillis;
+    }
+
+    @Override
+    void connect(Gateway gateway) {
+        closeConnection();
+        Catalog catalog = gateway.getCachedCatalog();
+        if (cursor == null) {
+            views = relations.stream()
+                    .map(relation -> catalog.findRelation(relation.getSqlName()))
+                    .takeWhile(Objects::nonNull)
+                    .map(view -> new FeedView(view.id(), view.name(), view.columns(), null))
+                    .toList();
+            contents = Stream.generate(RowMultiset::new).limit(views.size()).toList();
+        }
+        connection = new Connection(gateway);
+    }
+
+    @Override
+    void act(Gateway gateway) {
+        Connection current = requireNonNull(connection);
+        int choice = random.nextInt(60);
+        if (choice < 2) {
+            closeConnection();
+            cursor = choice == 0 ? cursor : null;
+            disconnect();
+        } else if (choice == 2) {
+            current.isReading = false;
+        } else if (choice < 15 && !current.isReading) {
+            current.isReading = true;
+            current.feed.resume();
+        }
+    }
+
+    private void closeConnection() {
+        if (connection != null) {
+            connection.feed.close();
+            connection = null;
+        }
+    }
+
+    private void applyEvent(FeedEvent event, Connection source) {
+        long timestamp = event.timestamp();
+        Invariant.EXACTLY_ONCE_FEED.check(
+                cursor == null ? event.isSnapshot() : !event.isSnapshot() && timestamp > cursor,
+                "timestamp=%d, isSnapshot=%b follows cursor=%d",
+                timestamp,
+                event.isSnapshot(),
+                cursor);
+        if (cursor == null) {
+            Invariant.STRICT_READ_FRESHNESS.check(
+                    timestamp >= source.minSnapshotTimestamp, "a snapshot has timestamp=%d, below %d", timestamp, source.minSnapshotTimestamp);
+        } else if (minIntervalMillis == 0) {
+            oracle.observeFeedStep(cursor, timestamp);
+        }
+        source.parts.forEach(part -> contents.get(part.viewIndex()).addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));
+        for (int index = 0; index < views.size(); index++) {
+            oracle.observeRows("a subscriber", relations.get(index), timestamp, contents.get(index).copyRows());
+        }
+        cursor = timestamp;
+        recordProgress(timestamp);
+    }
+}

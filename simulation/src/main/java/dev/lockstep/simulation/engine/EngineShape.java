@@ -1,0 +1,46 @@
+package dev.lockstep.simulation.engine;
+
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * The size and the settings of a simulated cluster with all roles.
+ *
+ * @param bufferBytes the workers' exchange and history buffers; small ones force restores and history uploads
+ * @param rescales whether an operator adds and drains workers and log nodes during the run
+ */
+public record EngineShape(
+        SimulatedCluster.Settings settings,
+        CoordinatorConfiguration coordinator,
+        int workerCount,
+        int threadCount,
+        int gatewayCount,
+        long bufferBytes,
+        boolean rescales) {
+    public static EngineShape createRandom(RandomGenerator random) {
+        int replicaCount = random.nextInt(8) == 0 ? 1 : 2;
+        int groupCount = random.nextInt(30) == 0 ? 18 : random.nextInt(1, 4);
+        int workerCount = groupCount * replicaCount + random.nextInt(replicaCount);
+        return new EngineShape(
+                new SimulatedCluster.Settings(
+                        random.nextInt(4) == 0 ? 5 : 3,
+                        random.nextInt(3, 5),
+                        Duration.ofMillis(random.nextInt(20, 100)),
+                        Duration.ofSeconds(15),
+                        random.nextInt(50, 300)),
+                new CoordinatorConfiguration(
+                        replicaCount,
+                        0,
+                        Duration.ofMillis(random.nextInt(500, 5_000)),
+                        Duration.ofSeconds(1),
+                        Duration.ofMillis(random.nextInt(2_000, 6_000)),
+                        Duration.ofSeconds(5)),
+                workerCount,
+                random.nextInt(4) == 0 ? 2 : 1,
+                2,
+                random.nextBoolean() ? 64 << 20 : 1 << random.nextInt(14, 19),
+                random.nextInt(4) == 0);
+    }
+}

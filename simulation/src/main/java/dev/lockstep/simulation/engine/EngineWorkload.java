@@ -1,0 +1,140 @@
+package dev.lockstep.simulation.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.simulation.Invariant;
+import dev.lockstep.simulation.Scenario;
+import dev.lockstep.simulation.Workload;
+import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.cluster.NodeProcess;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.WorkerConfiguration;
+import dev.lockstep.worker.WorkerNode;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.coordinator.WorkerCoordinator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The real sequencers, log nodes, workers and gateway cores, with producers, readers, subscribers and DDL. */
+public final class EngineWorkload implements Workload {
+    private final Simulation simulation;
+    private final EngineShape shape;
+    private final SimulatedCluster cluster;
+    private final BankOracle oracle;
+    private final Map<Address, Gateway> gateways = new HashMap<>();
+    private final List<BankClient> clients;
+    private @Nullable WorkerClusterStatus workerStatus;
+
+    public EngineWorkload(Simulation simulation, EnvironmentDecorator decorator) {
+        this(simulation, decorator, EngineShape.createRandom(simulation.getRandom()));
+    }
+
+    public EngineWorkload(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
+        this.simulation = simulation;
+        this.shape = shape;
+        this.oracle = new BankOracle(simulation);
+        this.cluster = new SimulatedCluster(simulation, shape.settings(), decorator, (process, sequencer) ->
+                new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
+        cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
+        cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
+        simulation.addNode(new Address("observer", 0), this::startObserver);
+        this.clients = List.of(
+                new BankProducer(simulation, oracle, this::pickGateway, "first"),
+                new BankProducer(simulation, oracle, this::pickGateway, "second"),
+                new BankReader(simulation, oracle, this::pickGateway),
+                new BankSubscriber(simulation, oracle, this::pickGateway, BankRelation.VIEWS.subList(0, 3), 0),
+                new BankSubscriber(simulation, oracle, this::pickGateway, BankRelation.VIEWS.subList(1, 2), 300),
+                new BankSubscriber(simulation, oracle, this::pickGateway, BankRelation.VIEWS, 0));
+        clients.forEach(BankClient::start);
+        new SchemaChanger(simulation, this::pickGateway).start();
+    }
+
+    @Override
+    public SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    /** Returns the newest timestamp that each gateway has published. */
+    public LongStream getPublishedTimestamps() {
+        return cluster.getNodes(NodeRole.GATEWAY).stream().mapToLong(node -> getGateway(node).getPublishedTimestamp());
+    }
+
+    @Override
+    public BooleanSupplier expectProgress() {
+        long startTimestamp = simulation.getWallMillis();
+        return () -> clients.stream().allMatch(client -> client.getProgressTimestamp() > startTimestamp)
+                && getPublishedTimestamps().allMatch(timestamp -> timestamp > startTimestamp);
+    }
+
+    @Override
+    public void checkHistory() {
+        long lastTimestamp = oracle.getSeenTimestamp(Duration.ZERO);
+        Scenario.waitUntil(simulation, Invariant.RECOVERY, "the last checks", () -> oracle.getCheckedTimestamp() >= lastTimestamp);
+        Scenario.waitUntil(simulation, Invariant.BOUNDED_STORAGE, "a checkpoint", () ->
+                workerStatus != null && workerStatus.checkpointTimestamp() >= lastTimestamp);
+        Scenario.waitUntil(simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersSettled);
+    }
+
+    private boolean areWorkersSettled() {
+        WorkerClusterStatus status = requireNonNull(workerStatus);
+        return status.isServing() && status.pendingGroupCount() == null && cluster.getNodes(NodeRole.WORKER).stream()
+                .map(node -> status.findWorker(node.getAddress()))
+                .allMatch(worker -> worker != null && switch (worker.state()) {
+                    case SERVING, SPARE, DRAINED -> true;
+                    default -> false;
+                });
+    }
+
+    private void startWorker(NodeProcess process) {
+        WorkerConfiguration configuration = WorkerConfiguration.createDefault(shape.threadCount(), MemoryBudget.createUnlimited())
+                .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());
+        WorkerNode worker = new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
+        process.machine().addTerminationListener(worker::freeState);
+    }
+
+    private void startGateway(NodeProcess process) {
+        Messenger messenger = process.messenger();
+        SequencerClient sequencers = process.createSequencerClient();
+        gateways.put(
+                messenger.getLocalAddress(),
+                new Gateway(messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
+    }
+
+    private void startObserver(Environment environment) {
+        Messenger messenger = new Messenger(environment);
+        List<Address> seeds = cluster.getNodes(NodeRole.SEQUENCER).stream().map(SimulatedNode::getAddress).toList();
+        SequencerClient sequencers = new SequencerClient(messenger, seeds);
+        CoordinatorClient coordinator = new CoordinatorClient(messenger, sequencers);
+        oracle.followLog(environment, sequencers);
+        environment.getScheduler().scheduleRepeating(Duration.ofMillis(500), () ->
+                environment.whenComplete(coordinator.getClusterStatus(), status -> workerStatus = status, _ -> {}));
+        if (shape.rescales()) {
+            ClusterOperator.scheduleOperations(cluster, sequencers, coordinator);
+        }
+    }
+
+    /** The gateway may be dead, paused or cut off; a client finds that out as it would on a real network. */
+    private Gateway pickGateway() {
+        List<SimulatedNode> nodes = cluster.getNodes(NodeRole.GATEWAY);
+        return getGateway(nodes.get(simulation.getRandom().nextInt(nodes.size())));
+    }
+
+    private Gateway getGateway(SimulatedNode node) {
+        return requireNonNull(gateways.get(node.getAddress()));
+    }
+}

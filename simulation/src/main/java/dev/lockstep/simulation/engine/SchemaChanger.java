@@ -1,0 +1,55 @@
+package dev.lockstep.simulation.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.optimizer.Optimizer;
+import dev.lockstep.sql.binder.Binder;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Creates the bank's schema, and then keeps dropping and recreating one view, which has to backfill each time. */
+final class SchemaChanger {
+    private final Simulation simulation;
+    private final Supplier<Gateway> gateways;
+
+    SchemaChanger(Simulation simulation, Supplier<Gateway> gateways) {
+        this.simulation = simulation;
+        this.gateways = gateways;
+    }
+
+    void start() {
+        Gateway gateway = gateways.get();
+        Catalog catalog = gateway.getCachedCatalog();
+        boolean hasSchema = catalog.findRelation(BankRelation.TOTAL.getSqlName()) != null;
+        if (catalog.getVersion() > 0) {
+            Catalog next = applyStatements(catalog, hasSchema
+                    ? List.of(toggleView(catalog))
+                    : Stream.of(BankRelation.values()).map(BankRelation::getDefinition).toList());
+            gateway.changeCatalog(next).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));
+                }
+            });
+        }
+        simulation.schedule(Duration.ofMillis(hasSchema ? simulation.getRandom().nextInt(8_000) : 300), this::start);
+    }
+
+    private static String toggleView(Catalog catalog) {
+        String name = BankRelation.POSTED.getSqlName();
+        return catalog.findRelation(name) == null ? BankRelation.POSTED.getDefinition() : "DROP MATERIALIZED VIEW " + name;
+    }
+
+    private static Catalog applyStatements(Catalog base, List<String> statements) {
+        Catalog catalog = base;
+        for (String sql : statements) {
+            Statement statement = Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of()).statement();
+            catalog = requireNonNull(((Statement.ChangeCatalog) statement).catalog());
+        }
+        return Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
+    }
+}
