@@ -2,6 +2,7 @@ package dev.lockstep.simulation.engine;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.Collection;

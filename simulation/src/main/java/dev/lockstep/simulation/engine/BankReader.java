@@ -3,7 +3,9 @@ package dev.lockstep.simulation.engine;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.dataflow.read.ReadRequest;
-import dev.lockstep.expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.simulation.Invariant;
@@ -50,7 +52,7 @@ final class BankReader extends BankClient {
                 CatalogRelation stored = snapshot.catalog().findRelation(relation.getSqlName());
                 if (stored != null) {
                     List<Integer> columns = IntStream.range(0, stored.columns().size()).boxed().toList();
-                    ReadRequest request = new ReadRequest(stored.id(), snapshot.timestamp(), Literal.TRUE, columns, ReadRequest.START);
+                    ReadRequest request = new ReadRequest(stored.id(), snapshot.timestamp(), Expressions.TRUE, columns, ReadRequest.START);
                     new Scan(gateway.openScan(snapshot, request), relation, stored.columns(), snapshot.timestamp(), options).fetchPages();
                 }
             }

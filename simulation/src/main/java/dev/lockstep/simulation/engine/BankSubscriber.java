@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.feed.ColumnarFormat;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;

@@ -2,6 +2,7 @@ package dev.lockstep.simulation.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.Invariant;

@@ -2,7 +2,9 @@ package dev.lockstep.simulation.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.optimizer.Optimizer;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;

@@ -9,6 +9,7 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -90,6 +91,7 @@ public final class FaultInjector {
                                 .setCapacityBytes(victim.getDisk().getUsedBytes() + random.nextInt(2_000)),
                         () -> victim.getDisk().setCapacityBytes(1L << 40));
             case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_FILE, DESTROYED_MACHINE -> loseData(fault, victim);
+case DISK_LOSS_AT_FAILOVER -> cluster.findLeader().ifPresent(this::loseDiskAtFailover);
         }
     }
 
@@ -174,7 +176,20 @@ public final class FaultInjector {
         }
     }
 
-    private boolean reserveDataLoss(Fault fault, NodeRole role) {
+    private void loseDiskAtFailover(SimulatedNode leader) {
+List<SimulatedNode> followers = new ArrayList<>(cluster.getNodes(NodeRole.SEQUENCER));
+followers.remove(leader);
+Collections.shuffle(followers, random);
+SimulatedNode forgetful = followers.getLast();
+diskSnapshots.put(forgetful, forgetful.getDisk().takeSnapshot());
+List<Address> lagging = followers.stream().limit(followers.size() / 2).map(SimulatedNode::getAddress).toList();
+applyTemporarily(() -> simulation.getNetwork().partition(List.of(leader.getAddress()), lagging), simulation.getNetwork()::heal);
+simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+injectFault(pickElement(List.of(Fault.ROLLED_BACK_DISK, Fault.EMPTY_DISK)), forgetful);
+injectFault(pickElement(List.of(Fault.KILL, Fault.PAUSE)), leader);
+}
+
+private boolean reserveDataLoss(Fault fault, NodeRole role) {
         List<Fault> earlier = dataLosses.computeIfAbsent(role, _ -> new ArrayList<>());
         boolean isAllowed = switch (role) {
             case LOG -> earlier.isEmpty();
