@@ -64,7 +64,9 @@ record ClusterFeedSource(
 
     private CompletableFuture<RowPage> readPage(ReadRequest request, @Nullable ScanPosition position) {
         return EventLoopCalls.callOnEventLoop(
-                        environment, () -> router.readPages(catalogs.getCatalog(), request, position))
+                        environment,
+                        () -> router.readPages(
+                                new Snapshot(request.timestamp(), catalogs.getCatalog()), request, position))
                 .thenApply(result -> new RowPage(
                         result.pages().stream().map(ReadPage::rows).toList(),
                         result.next() == null ? null : () -> readPage(request, result.next())));

@@ -30,6 +30,9 @@ public final class Scenario {
             for (int episode = 0; episode < EPISODE_COUNT; episode++) {
                 injector.runEpisode(EPISODE_DURATION);
                 waitForRecovery(workload, cluster);
+                if (injector.hasLostLogData()) {
+                    waitForRepair(cluster);
+                }
             }
             workload.checkHistory();
         } catch (AssertionError | RuntimeException failure) {
@@ -60,13 +63,16 @@ public final class Scenario {
                 "the sequencers to catch up",
                 () -> cluster.findLeader().isPresent()
                         && cluster.getSequencers().stream().allMatch(SequencerNode::isCaughtUp));
-        long repairStartNanos = simulation.getNanos() + REPAIR_START_DELAY.toNanos();
+
         waitUntil(simulation, Invariant.RECOVERY, "the clients' progress", workload.expectProgress());
+    }
+
+    private static void waitForRepair(SimulatedCluster cluster) {
+        cluster.getSimulation().runFor(REPAIR_START_DELAY);
         waitUntil(
-                simulation,
+                cluster.getSimulation(),
                 Invariant.REPAIR,
                 "the log nodes to verify their copies",
-                () -> simulation.getNanos() >= repairStartNanos
-                        && cluster.getLogNodes().stream().allMatch(node -> node.getUnverifiedCount() == 0));
+                () -> cluster.getLogNodes().stream().allMatch(node -> node.getUnverifiedCount() == 0));
     }
 }

@@ -33,7 +33,7 @@ public final class ClusterScan implements RowScan {
     @Override
     public CompletableFuture<Result> fetchPages() {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
-            CompletableFuture<ScanResult> result = router.readPages(snapshot.catalog(), request, position);
+            CompletableFuture<ScanResult> result = router.readPages(snapshot, request, position);
             return (position == null ? checkView().thenCompose(_ -> result) : result).thenApply(pages -> {
                 position = pages.next();
                 return new Result(pages.pages(), position == null);

@@ -1,10 +1,13 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ReadRouting;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.ScanResult;
 import dev.lockstep.worker.client.WorkerClient;
@@ -24,12 +27,22 @@ public final class ScanRouter {
         this.timeline = timeline;
     }
 
-    /** Starts or continues a scan. catalog holds every change that was committed by the request's timestamp. */
+    /**
+     * Starts or continues a scan. Workers that have restored a newer checkpoint cannot read the snapshot's timestamp;
+     * that is retryable unless the client chose it.
+     */
     public CompletableFuture<ScanResult> readPages(
-            Catalog catalog, ReadRequest request, @Nullable ScanPosition position) {
-        return position != null
+            Snapshot snapshot, ReadRequest request, @Nullable ScanPosition position) {
+        CompletableFuture<ScanResult> result = position != null
                 ? workers.continueScan(position)
-                : workers.startScan(request, findPartitionHash(catalog, request));
+                : workers.startScan(request, findPartitionHash(snapshot.catalog(), request));
+        return result.exceptionally(failure -> {
+            LockstepException cause = LockstepException.from(failure);
+            throw cause.getCode() == ErrorCode.TIMESTAMP_COMPACTED && !snapshot.isAsOf()
+                    ? new LockstepException(
+                            ErrorCode.UNAVAILABLE, cause.getMessage() + "; read again at a new timestamp")
+                    : cause;
+        });
     }
 
     /** Another plan may partition a view differently, so a lookup is routed only if this catalog's plan is active. */

@@ -57,12 +57,13 @@ public final class SnapshotChooser {
 
     private CompletableFuture<Snapshot> acquireEarlier(long timestamp) {
         if (timestamp <= timeline.getPublishedTimestamp()) {
-            return CompletableFuture.completedFuture(new Snapshot(timestamp, catalogs.getCatalog()));
+            return CompletableFuture.completedFuture(new Snapshot(timestamp, catalogs.getCatalog(), true));
         }
         return catalogs.acquireStrictSnapshot()
                 .thenApply(snapshot -> new Snapshot(
                         timestamp,
-                        checkNotInFuture("as_of", timestamp, snapshot).catalog()));
+                        checkNotInFuture("as_of", timestamp, snapshot).catalog(),
+                        true));
     }
 
     private CompletableFuture<Snapshot> acquireBounded(long maxStalenessMillis, long minTimestamp) {

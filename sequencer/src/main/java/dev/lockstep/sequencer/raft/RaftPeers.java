@@ -25,12 +25,12 @@ import java.util.Map;
 final class RaftPeers implements Transport {
     private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 25;
 
-private final Messenger messenger;
+    private final Messenger messenger;
     private final RaftStorage storage;
     private final MemberSamples samples;
     private final RestartGate gate;
     private final Member local;
-private final Map<Member, Long> lastAppendMillis = new HashMap<>();
+    private final Map<Member, Long> lastAppendMillis = new HashMap<>();
 
     RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local) {
         this.messenger = messenger;
@@ -44,9 +44,9 @@ private final Map<Member, Long> lastAppendMillis = new HashMap<>();
     public void send(RaftEndpoint target, RaftMessage message) {
         Body body = RaftModels.convertMessage(message);
         if (body instanceof Append append && isRedundant((Member) target, append)) {
-return;
-}
-if (body instanceof Append || body instanceof Install) {
+            return;
+        }
+        if (body instanceof Append || body instanceof Install) {
             sendEnvelope((Member) target, message.getTerm(), body);
         } else if (!isBelowFloor(body)) {
             storage.runWhenDurable(() -> sendEnvelope((Member) target, message.getTerm(), body));
@@ -94,20 +94,22 @@ if (body instanceof Append || body instanceof Install) {
     }
 
     /**
- * After each commit MicroRaft sends an empty append that only carries the commit index and awaits no response. The
- * next entry or heartbeat carries that index too, and dropping the append halves the messages for each timestamp.
- */
-private boolean isRedundant(Member target, Append append) {
-long nowMillis = messenger.getEnvironment().getClock().getMonotonicMillis();
-Long lastMillis = lastAppendMillis.get(target);
-if (append.round().flowControlNumber() == 0 && lastMillis != null && nowMillis - lastMillis < MIN_HEARTBEAT_INTERVAL_MILLIS) {
-return true;
-}
-lastAppendMillis.put(target, nowMillis);
-return false;
-}
+     * After each commit MicroRaft sends an empty append that only carries the commit index and awaits no response. The
+     * next entry or heartbeat carries that index too, and dropping the append halves the messages for each timestamp.
+     */
+    private boolean isRedundant(Member target, Append append) {
+        long nowMillis = messenger.getEnvironment().getClock().getMonotonicMillis();
+        Long lastMillis = lastAppendMillis.get(target);
+        if (append.round().flowControlNumber() == 0
+                && lastMillis != null
+                && nowMillis - lastMillis < MIN_HEARTBEAT_INTERVAL_MILLIS) {
+            return true;
+        }
+        lastAppendMillis.put(target, nowMillis);
+        return false;
+    }
 
-private boolean isCurrent(Roster roster, int index) {
+    private boolean isCurrent(Roster roster, int index) {
         return roster.getIncarnation(index)
                 .equals(storage.getMetadata().roster().getIncarnation(index));
     }

@@ -136,7 +136,7 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     /** Adds one more machine of a role that already has some. */
-public SimulatedNode addNode(NodeRole role) {
+    public SimulatedNode addNode(NodeRole role) {
         Address address = createAddress(role, createdCounts.merge(role, 1, Integer::sum) - 1);
         NodeDescriptor descriptor = new NodeDescriptor(address.host(), role, "", address.host());
         Consumer<NodeProcess> starter = requireNonNull(startersByRole.get(role));

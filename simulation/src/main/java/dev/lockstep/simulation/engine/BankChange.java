@@ -1,7 +1,7 @@
 package dev.lockstep.simulation.engine;
 
-import dev.lockstep.change.ChangeDraft.Role;
 import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeDraft.Role;
 import dev.lockstep.simulation.engine.BankState.Account;
 import dev.lockstep.simulation.engine.BankState.Posting;
 import java.util.function.Function;
@@ -22,7 +22,8 @@ sealed interface BankChange {
         long id = random.nextInt(ACCOUNT_COUNT);
         int branch = random.nextInt(BRANCH_COUNT);
         return switch (random.nextInt(12)) {
-            case 0, 1, 2 -> new OpenAccount(new Account(id, branch, "owner number " + random.nextInt(9), random.nextInt(100)));
+            case 0, 1, 2 ->
+                new OpenAccount(new Account(id, branch, "owner number " + random.nextInt(9), random.nextInt(100)));
             case 3 -> new CloseAccount(id);
             case 4 -> new MoveAccount(id, branch);
             case 5 -> new SetRegion(branch, "region " + random.nextInt(3));
@@ -39,7 +40,12 @@ sealed interface BankChange {
 
         @Override
         public void appendTo(Function<String, ChangeDraft> drafts) {
-            insertRow(drafts.apply("accounts"), account.id(), (long) account.branch(), account.owner(), account.balance());
+            insertRow(
+                    drafts.apply("accounts"),
+                    account.id(),
+                    (long) account.branch(),
+                    account.owner(),
+                    account.balance());
         }
     }
 
@@ -63,19 +69,26 @@ sealed interface BankChange {
 
         @Override
         public void appendTo(Function<String, ChangeDraft> drafts) {
-            drafts.apply("accounts").putValue(Role.KEY, 0, id).putValue(Role.VALUE, 1, (long) branch).appendUpdate();
+            drafts.apply("accounts")
+                    .putValue(Role.KEY, 0, id)
+                    .putValue(Role.VALUE, 1, (long) branch)
+                    .appendUpdate();
         }
     }
 
     record Credit(long id, long amount) implements BankChange {
         @Override
         public void applyTo(BankState state) {
-            state.accounts.computeIfPresent(id, (_, old) -> new Account(id, old.branch(), old.owner(), old.balance() + amount));
+            state.accounts.computeIfPresent(
+                    id, (_, old) -> new Account(id, old.branch(), old.owner(), old.balance() + amount));
         }
 
         @Override
         public void appendTo(Function<String, ChangeDraft> drafts) {
-            drafts.apply("accounts").putValue(Role.KEY, 0, id).putValue(Role.ADDEND, 3, amount).appendUpdate();
+            drafts.apply("accounts")
+                    .putValue(Role.KEY, 0, id)
+                    .putValue(Role.ADDEND, 3, amount)
+                    .appendUpdate();
         }
     }
 

@@ -80,7 +80,8 @@ abstract class BankClient {
     static void checkFailure(Throwable failure, Collection<ErrorCode> expectedCodes) {
         LockstepException exception = LockstepException.from(failure);
         if (!exception.getCode().isRetryable() && !expectedCodes.contains(exception.getCode())) {
-            throw new AssertionError("a client got code=%s: %s".formatted(exception.getCode(), exception.getMessage()), failure);
+            throw new AssertionError(
+                    "a client got code=%s: %s".formatted(exception.getCode(), exception.getMessage()), failure);
         }
     }
 }

@@ -43,17 +43,26 @@ final class BankOracle {
     }
 
     void followLog(Environment environment, SequencerClient sequencers) {
-        environment.getScheduler().scheduleRepeating(FETCH_INTERVAL, () ->
-                environment.whenComplete(sequencers.fetchRecords(states.lastKey(), 1_000), records -> records.forEach(this::applyRecord), failure -> {
-                    if (!LockstepException.from(failure).getCode().isRetryable()) {
-                        environment.halt(failure);
-                    }
-                }));
+        environment
+                .getScheduler()
+                .scheduleRepeating(
+                        FETCH_INTERVAL,
+                        () -> environment.whenComplete(
+                                sequencers.fetchRecords(states.lastKey(), 1_000),
+                                records -> records.forEach(this::applyRecord),
+                                failure -> {
+                                    if (!LockstepException.from(failure)
+                                            .getCode()
+                                            .isRetryable()) {
+                                        environment.halt(failure);
+                                    }
+                                }));
     }
 
     /** Returns the newest timestamp that any client had seen {@code age} ago. */
     long getSeenTimestamp(Duration age) {
-        return requireNonNull(seenTimestampsByNanos.floorEntry(simulation.getNanos() - age.toNanos())).getValue();
+        return requireNonNull(seenTimestampsByNanos.floorEntry(simulation.getNanos() - age.toNanos()))
+                .getValue();
     }
 
     /** Returns the timestamp through which all observations are checked. */
@@ -67,30 +76,40 @@ final class BankOracle {
 
     void observeAcknowledgment(String producer, long sequence, long timestamp, int index) {
         TransactionId id = new TransactionId(producer, sequence);
-        checkAt(timestamp, () -> Invariant.ACKNOWLEDGED_IS_SAVED.check(
-                new Position(timestamp, index).equals(positions.get(id)),
-                "%s was acknowledged at timestamp=%d, index=%d, but the log has it at %s",
-                id,
+        checkAt(
                 timestamp,
-                index,
-                positions.get(id)));
+                () -> Invariant.ACKNOWLEDGED_IS_SAVED.check(
+                        new Position(timestamp, index).equals(positions.get(id)),
+                        "%s was acknowledged at timestamp=%d, index=%d, but the log has it at %s",
+                        id,
+                        timestamp,
+                        index,
+                        positions.get(id)));
     }
 
     void observeRows(String client, BankRelation relation, long timestamp, RowMultiset rows) {
         checkAt(timestamp, () -> {
             RowMultiset expected = relation.evaluateRows(requireNonNull(states.get(timestamp)));
             Invariant.FROM_SCRATCH_EQUALITY.check(
-                    expected.equals(rows), "%s saw %s at timestamp=%d as %s instead of %s", client, relation, timestamp, rows, expected);
+                    expected.equals(rows),
+                    "%s saw %s at timestamp=%d as %s instead of %s",
+                    client,
+                    relation,
+                    timestamp,
+                    rows,
+                    expected);
         });
     }
 
     /** Checks that an unmerged feed skipped no timestamp between two of its events. */
     void observeFeedStep(long previousTimestamp, long timestamp) {
-        checkAt(timestamp, () -> Invariant.EXACTLY_ONCE_FEED.check(
-                Objects.equals(states.lowerKey(timestamp), previousTimestamp),
-                "a feed went from timestamp=%d to timestamp=%d",
-                previousTimestamp,
-                timestamp));
+        checkAt(
+                timestamp,
+                () -> Invariant.EXACTLY_ONCE_FEED.check(
+                        Objects.equals(states.lowerKey(timestamp), previousTimestamp),
+                        "a feed went from timestamp=%d to timestamp=%d",
+                        previousTimestamp,
+                        timestamp));
     }
 
     private void checkAt(long timestamp, Runnable check) {
@@ -105,7 +124,9 @@ final class BankOracle {
         while (!pendingChecks.isEmpty() && pendingChecks.firstKey() <= states.lastKey()) {
             Map.Entry<Long, List<Runnable>> checks = pendingChecks.pollFirstEntry();
             Invariant.RECORD_AGREEMENT.check(
-                    states.containsKey(checks.getKey()), "a client saw timestamp=%d, which is not in the log", checks.getKey());
+                    states.containsKey(checks.getKey()),
+                    "a client saw timestamp=%d, which is not in the log",
+                    checks.getKey());
             checks.getValue().forEach(Runnable::run);
         }
     }
@@ -119,7 +140,10 @@ final class BankOracle {
         int index = 0;
         for (InputEntry entry : record.entries()) {
             for (long sequence = entry.getFirstAppliedSequence(); sequence <= entry.getLastSequence(); sequence++) {
-                applyTransaction(state, new TransactionId(requireNonNull(entry.producer()), sequence), new Position(record.timestamp(), index++));
+                applyTransaction(
+                        state,
+                        new TransactionId(requireNonNull(entry.producer()), sequence),
+                        new Position(record.timestamp(), index++));
             }
         }
         states.put(record.timestamp(), state);
@@ -127,8 +151,10 @@ final class BankOracle {
     }
 
     private void applyTransaction(BankState state, TransactionId id, Position position) {
-        boolean isNext = id.sequence() == 1 || positions.containsKey(new TransactionId(id.producer(), id.sequence() - 1));
-        Invariant.EXACTLY_ONCE_INPUT.check(isNext && positions.put(id, position) == null, "%s is repeated or out of order", id);
+        boolean isNext =
+                id.sequence() == 1 || positions.containsKey(new TransactionId(id.producer(), id.sequence() - 1));
+        Invariant.EXACTLY_ONCE_INPUT.check(
+                isNext && positions.put(id, position) == null, "%s is repeated or out of order", id);
         requireNonNull(transactions.get(id)).forEach(change -> change.applyTo(state));
     }
 }

@@ -71,7 +71,8 @@ final class BankProducer extends BankClient {
         }
 
         private void appendChanges(List<BankChange> changes) {
-            changes.forEach(change -> change.appendTo(table -> new ChangeDraft(catalog.getTable(table).definition(), builder)));
+            changes.forEach(change -> change.appendTo(
+                    table -> new ChangeDraft(catalog.getTable(table).definition(), builder)));
         }
 
         private ValidSegment validateSegment(ChangeSegment segment) {
@@ -119,7 +120,9 @@ final class BankProducer extends BankClient {
     void act(Gateway gateway) {
         for (int count = random.nextInt(3); count > 0 && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT; count--) {
             int size = random.nextInt(40) == 0 ? random.nextInt(MIN_SETTLEMENT_SIZE, 100) : random.nextInt(1, 5);
-            List<BankChange> changes = Stream.generate(() -> BankChange.createRandom(random)).limit(size).toList();
+            List<BankChange> changes = Stream.generate(() -> BankChange.createRandom(random))
+                    .limit(size)
+                    .toList();
             unacknowledged.put(++lastSequence, changes);
             oracle.observeSubmission(name, lastSequence, changes);
         }

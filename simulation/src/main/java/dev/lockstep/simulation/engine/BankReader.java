@@ -37,7 +37,11 @@ final class BankReader extends BankClient {
         long ownTimestamp = getProgressTimestamp();
         switch (earlierTimestamp == 0 ? 0 : random.nextInt(4)) {
             case 1 -> readRelations(gateway, new ReadOptions(earlierTimestamp, null, 0), earlierTimestamp);
-            case 2 -> readRelations(gateway, new ReadOptions(null, age.toMillis(), ownTimestamp), Math.max(earlierTimestamp, ownTimestamp));
+            case 2 ->
+                readRelations(
+                        gateway,
+                        new ReadOptions(null, age.toMillis(), ownTimestamp),
+                        Math.max(earlierTimestamp, ownTimestamp));
             default -> readRelations(gateway, ReadOptions.STRICT, oracle.getSeenTimestamp(Duration.ZERO));
         }
         disconnect();
@@ -46,14 +50,26 @@ final class BankReader extends BankClient {
     private void readRelations(Gateway gateway, ReadOptions options, long minTimestamp) {
         handleOutcome(gateway.acquireSnapshot(options), List.of(), snapshot -> {
             Invariant.STRICT_READ_FRESHNESS.check(
-                    snapshot.timestamp() >= minTimestamp, "%s got timestamp=%d, below %d", options, snapshot.timestamp(), minTimestamp);
+                    snapshot.timestamp() >= minTimestamp,
+                    "%s got timestamp=%d, below %d",
+                    options,
+                    snapshot.timestamp(),
+                    minTimestamp);
             for (int count = 0; count < 2; count++) {
                 BankRelation relation = BankRelation.values()[random.nextInt(BankRelation.values().length)];
                 CatalogRelation stored = snapshot.catalog().findRelation(relation.getSqlName());
                 if (stored != null) {
-                    List<Integer> columns = IntStream.range(0, stored.columns().size()).boxed().toList();
-                    ReadRequest request = new ReadRequest(stored.id(), snapshot.timestamp(), Expressions.TRUE, columns, ReadRequest.START);
-                    new Scan(gateway.openScan(snapshot, request), relation, stored.columns(), snapshot.timestamp(), options).fetchPages();
+                    List<Integer> columns =
+                            IntStream.range(0, stored.columns().size()).boxed().toList();
+                    ReadRequest request = new ReadRequest(
+                            stored.id(), snapshot.timestamp(), Expressions.TRUE, columns, ReadRequest.START);
+                    new Scan(
+                                    gateway.openScan(snapshot, request),
+                                    relation,
+                                    stored.columns(),
+                                    snapshot.timestamp(),
+                                    options)
+                            .fetchPages();
                 }
             }
         });

@@ -51,15 +51,23 @@ enum BankRelation {
             case ACCOUNTS -> accounts.forEach(row -> rows.addRow(row.id(), row.branch(), row.owner(), row.balance()));
             case BRANCHES -> state.regionsByBranch.forEach(rows::addRow);
             case POSTINGS -> state.postings.forEach(row -> rows.addRow(row.accountId(), row.amount()));
-            case TOTAL -> rows.addRow(accounts.size(), accounts.stream().mapToLong(Account::balance).sum());
-            case REGIONS -> summarize(accounts, row -> state.regionsByBranch.get(row.branch()), Account::balance)
-                    .forEach((region, balances) -> rows.addRow(region, balances.getSum(), balances.getMax()));
-            case RICHEST -> accounts.stream()
-                    .sorted(Comparator.comparingLong(Account::balance).reversed().thenComparingLong(Account::id))
-                    .limit(3)
-                    .forEach(row -> rows.addRow(row.id(), row.owner()));
-            case POSTED -> summarize(state.postings, row -> findOwner(state, row), Posting::amount)
-                    .forEach((owner, amounts) -> rows.addRow(owner, amounts.getSum()));
+            case TOTAL ->
+                rows.addRow(
+                        accounts.size(),
+                        accounts.stream().mapToLong(Account::balance).sum());
+            case REGIONS ->
+                summarize(accounts, row -> state.regionsByBranch.get(row.branch()), Account::balance)
+                        .forEach((region, balances) -> rows.addRow(region, balances.getSum(), balances.getMax()));
+            case RICHEST ->
+                accounts.stream()
+                        .sorted(Comparator.comparingLong(Account::balance)
+                                .reversed()
+                                .thenComparingLong(Account::id))
+                        .limit(3)
+                        .forEach(row -> rows.addRow(row.id(), row.owner()));
+            case POSTED ->
+                summarize(state.postings, row -> findOwner(state, row), Posting::amount)
+                        .forEach((owner, amounts) -> rows.addRow(owner, amounts.getSum()));
         }
         return rows;
     }

@@ -42,7 +42,8 @@ final class BankSubscriber extends BankClient {
         boolean isReading = true;
 
         Connection(Gateway gateway) {
-            feed = gateway.getFeeds().openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis), this);
+            feed = gateway.getFeeds()
+                    .openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis), this);
         }
 
         @Override
@@ -81,7 +82,12 @@ final class BankSubscriber extends BankClient {
         }
     }
 
-    BankSubscriber(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways, List<BankRelation> relations, long minIntervalMillis) {
+    BankSubscriber(
+            Simulation simulation,
+            BankOracle oracle,
+            Supplier<Gateway> gateways,
+            List<BankRelation> relations,
+            long minIntervalMillis) {
         super(simulation, oracle, gateways, 100);
         this.relations = relations;
         this.minIntervalMillis = minIntervalMillis;
@@ -135,13 +141,21 @@ final class BankSubscriber extends BankClient {
                 cursor);
         if (cursor == null) {
             Invariant.STRICT_READ_FRESHNESS.check(
-                    timestamp >= source.minSnapshotTimestamp, "a snapshot has timestamp=%d, below %d", timestamp, source.minSnapshotTimestamp);
+                    timestamp >= source.minSnapshotTimestamp,
+                    "a snapshot has timestamp=%d, below %d",
+                    timestamp,
+                    source.minSnapshotTimestamp);
         } else if (minIntervalMillis == 0) {
             oracle.observeFeedStep(cursor, timestamp);
         }
-        source.parts.forEach(part -> contents.get(part.viewIndex()).addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));
+        source.parts.forEach(part -> contents.get(part.viewIndex())
+                .addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));
         for (int index = 0; index < views.size(); index++) {
-            oracle.observeRows("a subscriber", relations.get(index), timestamp, contents.get(index).copyRows());
+            oracle.observeRows(
+                    "a subscriber",
+                    relations.get(index),
+                    timestamp,
+                    contents.get(index).copyRows());
         }
         cursor = timestamp;
         recordProgress(timestamp);

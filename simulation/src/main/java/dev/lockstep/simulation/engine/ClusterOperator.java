@@ -17,7 +17,8 @@ final class ClusterOperator {
 
     private ClusterOperator() {}
 
-    static void scheduleOperations(SimulatedCluster cluster, SequencerClient sequencers, CoordinatorClient coordinator) {
+    static void scheduleOperations(
+            SimulatedCluster cluster, SequencerClient sequencers, CoordinatorClient coordinator) {
         RandomGenerator random = cluster.getSimulation().getRandom();
         for (int count = 0; count < OPERATION_COUNT; count++) {
             NodeRole role = random.nextInt(3) == 0 ? NodeRole.LOG : NodeRole.WORKER;

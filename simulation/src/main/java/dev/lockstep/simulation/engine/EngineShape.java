@@ -21,13 +21,13 @@ public record EngineShape(
         boolean rescales) {
     public static EngineShape createRandom(RandomGenerator random) {
         int replicaCount = random.nextInt(8) == 0 ? 1 : 2;
-        int groupCount = random.nextInt(30) == 0 ? 18 : random.nextInt(1, 4);
+        int groupCount = random.nextInt(100) == 0 ? 18 : random.nextInt(1, 4);
         int workerCount = groupCount * replicaCount + random.nextInt(replicaCount);
         return new EngineShape(
                 new SimulatedCluster.Settings(
                         random.nextInt(4) == 0 ? 5 : 3,
                         random.nextInt(3, 5),
-                        Duration.ofMillis(random.nextInt(20, 100)),
+                        Duration.ofMillis(random.nextInt(30, 150)),
                         Duration.ofSeconds(15),
                         random.nextInt(50, 300)),
                 new CoordinatorConfiguration(

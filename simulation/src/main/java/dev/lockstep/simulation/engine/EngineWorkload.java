@@ -49,8 +49,11 @@ public final class EngineWorkload implements Workload {
         this.simulation = simulation;
         this.shape = shape;
         this.oracle = new BankOracle(simulation);
-        this.cluster = new SimulatedCluster(simulation, shape.settings(), decorator, (process, sequencer) ->
-                new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
+        this.cluster = new SimulatedCluster(
+                simulation,
+                shape.settings(),
+                decorator,
+                (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
         cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
         cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
         simulation.addNode(new Address("observer", 0), this::startObserver);
@@ -72,7 +75,8 @@ public final class EngineWorkload implements Workload {
 
     /** Returns the newest timestamp that each gateway has published. */
     public LongStream getPublishedTimestamps() {
-        return cluster.getNodes(NodeRole.GATEWAY).stream().mapToLong(node -> getGateway(node).getPublishedTimestamp());
+        return cluster.getNodes(NodeRole.GATEWAY).stream()
+                .mapToLong(node -> getGateway(node).getPublishedTimestamp());
     }
 
     @Override
@@ -85,26 +89,35 @@ public final class EngineWorkload implements Workload {
     @Override
     public void checkHistory() {
         long lastTimestamp = oracle.getSeenTimestamp(Duration.ZERO);
-        Scenario.waitUntil(simulation, Invariant.RECOVERY, "the last checks", () -> oracle.getCheckedTimestamp() >= lastTimestamp);
-        Scenario.waitUntil(simulation, Invariant.BOUNDED_STORAGE, "a checkpoint", () ->
-                workerStatus != null && workerStatus.checkpointTimestamp() >= lastTimestamp);
+        Scenario.waitUntil(
+                simulation, Invariant.RECOVERY, "the last checks", () -> oracle.getCheckedTimestamp() >= lastTimestamp);
+        Scenario.waitUntil(
+                simulation,
+                Invariant.BOUNDED_STORAGE,
+                "a checkpoint",
+                () -> workerStatus != null && workerStatus.checkpointTimestamp() >= lastTimestamp);
         Scenario.waitUntil(simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersSettled);
     }
 
     private boolean areWorkersSettled() {
         WorkerClusterStatus status = requireNonNull(workerStatus);
-        return status.isServing() && status.pendingGroupCount() == null && cluster.getNodes(NodeRole.WORKER).stream()
-                .map(node -> status.findWorker(node.getAddress()))
-                .allMatch(worker -> worker != null && switch (worker.state()) {
-                    case SERVING, SPARE, DRAINED -> true;
-                    default -> false;
-                });
+        return status.isServing()
+                && status.pendingGroupCount() == null
+                && cluster.getNodes(NodeRole.WORKER).stream()
+                        .map(node -> status.findWorker(node.getAddress()))
+                        .allMatch(worker -> worker != null
+                                && switch (worker.state()) {
+                                    case SERVING, SPARE, DRAINED -> true;
+                                    default -> false;
+                                });
     }
 
     private void startWorker(NodeProcess process) {
-        WorkerConfiguration configuration = WorkerConfiguration.createDefault(shape.threadCount(), MemoryBudget.createUnlimited())
+        WorkerConfiguration configuration = WorkerConfiguration.createDefault(
+                        shape.threadCount(), MemoryBudget.createUnlimited())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());
-        WorkerNode worker = new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
+        WorkerNode worker =
+                new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
         process.machine().addTerminationListener(worker::freeState);
     }
 
@@ -113,17 +126,24 @@ public final class EngineWorkload implements Workload {
         SequencerClient sequencers = process.createSequencerClient();
         gateways.put(
                 messenger.getLocalAddress(),
-                new Gateway(messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
+                new Gateway(
+                        messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
     }
 
     private void startObserver(Environment environment) {
         Messenger messenger = new Messenger(environment);
-        List<Address> seeds = cluster.getNodes(NodeRole.SEQUENCER).stream().map(SimulatedNode::getAddress).toList();
+        List<Address> seeds = cluster.getNodes(NodeRole.SEQUENCER).stream()
+                .map(SimulatedNode::getAddress)
+                .toList();
         SequencerClient sequencers = new SequencerClient(messenger, seeds);
         CoordinatorClient coordinator = new CoordinatorClient(messenger, sequencers);
         oracle.followLog(environment, sequencers);
-        environment.getScheduler().scheduleRepeating(Duration.ofMillis(500), () ->
-                environment.whenComplete(coordinator.getClusterStatus(), status -> workerStatus = status, _ -> {}));
+        environment
+                .getScheduler()
+                .scheduleRepeating(
+                        Duration.ofMillis(500),
+                        () -> environment.whenComplete(
+                                coordinator.getClusterStatus(), status -> workerStatus = status, _ -> {}));
         if (shape.rescales()) {
             ClusterOperator.scheduleOperations(cluster, sequencers, coordinator);
         }

@@ -30,7 +30,8 @@ record RowMultiset(Map<String, Long> weights) {
         for (int row = 0; row < batch.getRowCount(); row++) {
             @Nullable Object[] values = new Object[columns.size()];
             for (int column = 0; column < values.length; column++) {
-                values[column] = Values.toObject(batch.getWord(column, row), columns.get(column).type(), pool);
+                values[column] = Values.toObject(
+                        batch.getWord(column, row), columns.get(column).type(), pool);
             }
             addWeight(Arrays.toString(values), batch.getWeight(row));
         }

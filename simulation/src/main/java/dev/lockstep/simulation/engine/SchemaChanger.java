@@ -29,9 +29,13 @@ final class SchemaChanger {
         Catalog catalog = gateway.getCachedCatalog();
         boolean hasSchema = catalog.findRelation(BankRelation.TOTAL.getSqlName()) != null;
         if (catalog.getVersion() > 0) {
-            Catalog next = applyStatements(catalog, hasSchema
-                    ? List.of(toggleView(catalog))
-                    : Stream.of(BankRelation.values()).map(BankRelation::getDefinition).toList());
+            Catalog next = applyStatements(
+                    catalog,
+                    hasSchema
+                            ? List.of(toggleView(catalog))
+                            : Stream.of(BankRelation.values())
+                                    .map(BankRelation::getDefinition)
+                                    .toList());
             gateway.changeCatalog(next).whenComplete((_, failure) -> {
                 if (failure != null) {
                     simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));
@@ -43,13 +47,16 @@ final class SchemaChanger {
 
     private static String toggleView(Catalog catalog) {
         String name = BankRelation.POSTED.getSqlName();
-        return catalog.findRelation(name) == null ? BankRelation.POSTED.getDefinition() : "DROP MATERIALIZED VIEW " + name;
+        return catalog.findRelation(name) == null
+                ? BankRelation.POSTED.getDefinition()
+                : "DROP MATERIALIZED VIEW " + name;
     }
 
     private static Catalog applyStatements(Catalog base, List<String> statements) {
         Catalog catalog = base;
         for (String sql : statements) {
-            Statement statement = Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of()).statement();
+            Statement statement = Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of())
+                    .statement();
             catalog = requireNonNull(((Statement.ChangeCatalog) statement).catalog());
         }
         return Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));

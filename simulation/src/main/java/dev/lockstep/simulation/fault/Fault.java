@@ -18,8 +18,8 @@ public enum Fault {
     EMPTY_DISK,
     ROLLED_BACK_DISK,
     CORRUPT_FILE,
-/** The leader stops just when a follower forgets entries that only a bare majority holds. */
-DISK_LOSS_AT_FAILOVER,
+    /** The leader stops just when a follower forgets entries that only a bare majority holds. */
+    DISK_LOSS_AT_FAILOVER,
     /** A machine is gone for good, and another takes its place at a new address. */
     DESTROYED_MACHINE
 }

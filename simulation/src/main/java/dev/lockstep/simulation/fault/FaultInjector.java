@@ -58,6 +58,11 @@ public final class FaultInjector {
         return List.copyOf(history);
     }
 
+    /** Returns whether a log node lost stored data in the last episode. */
+    public boolean hasLostLogData() {
+        return dataLosses.containsKey(NodeRole.LOG);
+    }
+
     /** Runs the simulation for {@code duration} under faults, and then ends all of them. */
     public void runEpisode(Duration duration) {
         dataLosses.clear();
@@ -91,7 +96,7 @@ public final class FaultInjector {
                                 .setCapacityBytes(victim.getDisk().getUsedBytes() + random.nextInt(2_000)),
                         () -> victim.getDisk().setCapacityBytes(1L << 40));
             case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_FILE, DESTROYED_MACHINE -> loseData(fault, victim);
-case DISK_LOSS_AT_FAILOVER -> cluster.findLeader().ifPresent(this::loseDiskAtFailover);
+            case DISK_LOSS_AT_FAILOVER -> cluster.findLeader().ifPresent(this::loseDiskAtFailover);
         }
     }
 
@@ -177,19 +182,24 @@ case DISK_LOSS_AT_FAILOVER -> cluster.findLeader().ifPresent(this::loseDiskAtFai
     }
 
     private void loseDiskAtFailover(SimulatedNode leader) {
-List<SimulatedNode> followers = new ArrayList<>(cluster.getNodes(NodeRole.SEQUENCER));
-followers.remove(leader);
-Collections.shuffle(followers, random);
-SimulatedNode forgetful = followers.getLast();
-diskSnapshots.put(forgetful, forgetful.getDisk().takeSnapshot());
-List<Address> lagging = followers.stream().limit(followers.size() / 2).map(SimulatedNode::getAddress).toList();
-applyTemporarily(() -> simulation.getNetwork().partition(List.of(leader.getAddress()), lagging), simulation.getNetwork()::heal);
-simulation.runFor(Duration.ofMillis(random.nextInt(300)));
-injectFault(pickElement(List.of(Fault.ROLLED_BACK_DISK, Fault.EMPTY_DISK)), forgetful);
-injectFault(pickElement(List.of(Fault.KILL, Fault.PAUSE)), leader);
-}
+        List<SimulatedNode> followers = new ArrayList<>(cluster.getNodes(NodeRole.SEQUENCER));
+        followers.remove(leader);
+        Collections.shuffle(followers, random);
+        SimulatedNode forgetful = followers.getLast();
+        diskSnapshots.put(forgetful, forgetful.getDisk().takeSnapshot());
+        List<Address> lagging = followers.stream()
+                .limit(followers.size() / 2)
+                .map(SimulatedNode::getAddress)
+                .toList();
+        applyTemporarily(
+                () -> simulation.getNetwork().partition(List.of(leader.getAddress()), lagging),
+                simulation.getNetwork()::heal);
+        simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+        injectFault(pickElement(List.of(Fault.ROLLED_BACK_DISK, Fault.EMPTY_DISK)), forgetful);
+        injectFault(pickElement(List.of(Fault.KILL, Fault.PAUSE)), leader);
+    }
 
-private boolean reserveDataLoss(Fault fault, NodeRole role) {
+    private boolean reserveDataLoss(Fault fault, NodeRole role) {
         List<Fault> earlier = dataLosses.computeIfAbsent(role, _ -> new ArrayList<>());
         boolean isAllowed = switch (role) {
             case LOG -> earlier.isEmpty();

@@ -37,7 +37,10 @@ final class DuplicatedDelta extends InterceptingEnvironment {
             deltas.addAll(received.output().deltas());
         }
         OutputMessage changed = new OutputMessage(
-                received.generation(), received.streamId(), received.headGroup(), replaceDeltas(received.output(), deltas));
+                received.generation(),
+                received.streamId(),
+                received.headGroup(),
+                replaceDeltas(received.output(), deltas));
         return List.of(message.withBody(OutputMessage.TYPE.codec().encode(changed)));
     }
 }

@@ -40,7 +40,8 @@ class PlantedBugTest {
 
     @Test
     void catchesStaleReadAfterFailover() {
-        assertCaught(EngineWorkload::new, NodeRole.SEQUENCER, StaleReadAfterFailover::new, Invariant.STRICT_READ_FRESHNESS);
+        assertCaught(
+                EngineWorkload::new, NodeRole.SEQUENCER, StaleReadAfterFailover::new, Invariant.STRICT_READ_FRESHNESS);
     }
 
     @Test
@@ -58,14 +59,18 @@ class PlantedBugTest {
             NodeRole faultyRole,
             UnaryOperator<Environment> bug,
             Invariant expected) {
-        EnvironmentDecorator decorator = (role, environment) -> role == faultyRole ? bug.apply(environment) : environment;
+        EnvironmentDecorator decorator =
+                (role, environment) -> role == faultyRole ? bug.apply(environment) : environment;
         boolean isCaught = LongStream.range(0, MAX_SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> SeedRunner.findFailure(seed, simulation -> workloadFactory.apply(simulation, decorator)))
+                .mapToObj(seed ->
+                        SeedRunner.findFailure(seed, simulation -> workloadFactory.apply(simulation, decorator)))
                 .anyMatch(failure -> failure.isPresent()
                         && Throwables.getRootCause(failure.get()) instanceof Invariant.Violation violation
                         && violation.getInvariant() == expected);
 
-        assertThat(isCaught).as("one of %d seeds violates %s", MAX_SEED_COUNT, expected).isTrue();
+        assertThat(isCaught)
+                .as("one of %d seeds violates %s", MAX_SEED_COUNT, expected)
+                .isTrue();
     }
 }

@@ -13,9 +13,11 @@ final class SkippedFsync extends ForwardingEnvironment {
     SkippedFsync(Environment environment) {
         super(environment);
         Disk real = environment.getDisk();
-        disk = Reflection.newProxy(Disk.class, (_, method, arguments) -> method.getName().equals("sync")
-                ? CompletableFuture.runAsync(() -> {}, environment.getScheduler())
-                : method.invoke(real, arguments));
+        disk = Reflection.newProxy(
+                Disk.class,
+                (_, method, arguments) -> method.getName().equals("sync")
+                        ? CompletableFuture.runAsync(() -> {}, environment.getScheduler())
+                        : method.invoke(real, arguments));
     }
 
     @Override

@@ -23,7 +23,10 @@ final class StaleReadAfterFailover extends InterceptingEnvironment {
         if (message.typeId() == SequencerProtocol.GET_STRICT_TIMESTAMP.id()) {
             getScheduler().schedule(CONFIRMATION_TIMEOUT, () -> {
                 if (lastResponse != null) {
-                    sendMessage(source, Lane.LIVE, message.createResponse(lastResponse.body()).encode());
+                    sendMessage(
+                            source,
+                            Lane.LIVE,
+                            message.createResponse(lastResponse.body()).encode());
                 }
             });
         }

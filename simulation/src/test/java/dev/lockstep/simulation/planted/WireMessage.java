@@ -11,7 +11,11 @@ public record WireMessage(byte kind, int typeId, long requestId, byte[] body) {
 
     static WireMessage parse(byte[] message) {
         ByteBuffer header = ByteBuffer.wrap(message);
-        return new WireMessage(header.get(), header.getShort(), header.getLong(), Arrays.copyOfRange(message, HEADER_BYTES, message.length));
+        return new WireMessage(
+                header.get(),
+                header.getShort(),
+                header.getLong(),
+                Arrays.copyOfRange(message, HEADER_BYTES, message.length));
     }
 
     public boolean isResponseTo(RpcType<?, ?> type) {
@@ -27,6 +31,11 @@ public record WireMessage(byte kind, int typeId, long requestId, byte[] body) {
     }
 
     byte[] encode() {
-        return ByteBuffer.allocate(HEADER_BYTES + body.length).put(kind).putShort((short) typeId).putLong(requestId).put(body).array();
+        return ByteBuffer.allocate(HEADER_BYTES + body.length)
+                .put(kind)
+                .putShort((short) typeId)
+                .putLong(requestId)
+                .put(body)
+                .array();
     }
 }
