@@ -52,7 +52,7 @@ final class Rescaler {
         if (pending == null) {
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
-        if (hasCatalogChangeAfter(serving, topology.checkpoint())
+        if (needsNewerCheckpoint(serving, topology.checkpoint())
                 || pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
                 || getObservedMillis(pending) > PENDING_TIMEOUT_MILLIS) {
             LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
@@ -70,9 +70,8 @@ final class Rescaler {
         if (eligible.isEmpty()
                 || !health.isSettled()
                 || topology.checkpoint().timestamp() == abortedCheckpointTimestamp
-                || hasCatalogChangeAfter(serving, topology.checkpoint())
-                || !serving.groups().stream()
-                        .allMatch(group -> group.stream().anyMatch(worker -> health.isKeepingUp(serving, worker)))) {
+                || needsNewerCheckpoint(serving, topology.checkpoint())
+                || !isHealthy(serving)) {
             return null;
         }
         int groupCount =
@@ -92,9 +91,19 @@ final class Rescaler {
                 || health.needsNewerCheckpoint(pending, worker, topology.checkpoint());
     }
 
-    private boolean hasCatalogChangeAfter(Layout serving, Checkpoint checkpoint) {
+    /** A stale replica has priority over a rescaling, which would keep it waiting for a checkpoint. */
+    private boolean needsNewerCheckpoint(Layout serving, Checkpoint checkpoint) {
         return health.getReplicas(serving)
-                .anyMatch(replica -> replica.catalogChangeTimestamp() > checkpoint.timestamp());
+                        .anyMatch(replica -> replica.catalogChangeTimestamp() > checkpoint.timestamp())
+                || serving.getWorkers().stream()
+                        .anyMatch(worker -> health.needsNewerCheckpoint(serving, worker, checkpoint));
+    }
+
+    /** Every group must be running, and one must be whole for {@link #canTakeOver}. */
+    private boolean isHealthy(Layout serving) {
+        Predicate<Address> isKeepingUp = worker -> health.isKeepingUp(serving, worker);
+        return serving.groups().stream().allMatch(group -> group.stream().anyMatch(isKeepingUp))
+                && serving.groups().stream().anyMatch(group -> group.stream().allMatch(isKeepingUp));
     }
 
     /** One group whose replicas all wait at a catalog change is enough to stop the serving layout there. */
