@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedBackend implements Backend, AutoCloseable {
     public static final String USER_NAME = "lockstep";
 
-    private final LocalEngine engine;
+    private LocalEngine engine;
     private final SegmentValidator validator = SegmentValidator.forBoundStatements();
     private Consumer<List<StepOutput>> outputListener = _ -> {};
     private long timestamp;
@@ -54,6 +55,13 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     /** Passes the outputs of all shards to {@code listener} after each step. */
     public synchronized void setOutputListener(Consumer<List<StepOutput>> listener) {
         outputListener = listener;
+    }
+
+    /** Continues on an engine with the same state, such as one restored from a checkpoint, and closes the current one. */
+    public synchronized void replaceEngine(UnaryOperator<LocalEngine> replacement) {
+        try (LocalEngine previous = engine) {
+            engine = replacement.apply(previous);
+        }
     }
 
     public synchronized long getTimestamp() {

@@ -9,27 +9,60 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.LocalEngine;
+import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.query.EmbeddedBackend;
 import dev.lockstep.query.RowCursor;
-import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 
-/** A session on an embedded engine with several shards. */
+/** An embedded engine with several shards. */
 public final class LockstepDatabase implements SqlDatabase {
     private static final Instant START_TIME = Instant.parse("2024-06-01T12:00:00Z");
 
     private final FeedChecker feedChecker = new FeedChecker();
     private final EmbeddedBackend backend;
-    private final SqlSession session;
+    private final ShardConfiguration configuration;
+    private final Deque<Runnable> backfillActions = new ArrayDeque<>();
+    private boolean isRunningAction;
 
-    public LockstepDatabase(int shardCount) {
-        backend = new EmbeddedBackend(new LocalEngine(shardCount, false), START_TIME.toEpochMilli());
-        backend.setOutputListener(feedChecker::recordStep);
-        session = backend.openSession();
+    LockstepDatabase(ShardConfiguration configuration) {
+        this.configuration = configuration;
+        backend = new EmbeddedBackend(new LocalEngine(configuration, false), START_TIME.toEpochMilli());
+        backend.setOutputListener(this::handleStep);
+    }
+
+    /** Runs {@code action} between the steps of later backfills, at most {@code count} times. */
+    public void runDuringBackfill(int count, Runnable action) {
+        backfillActions.addAll(Collections.nCopies(count, action));
+    }
+
+    public void cancelBackfillActions() {
+        backfillActions.clear();
+    }
+
+    /** Replaces the engine by one with {@code shardCount} shards, restored from a checkpoint. */
+    public void restoreFromCheckpoint(int shardCount) {
+        backend.replaceEngine(engine -> Checkpoints.restoreCopy(
+                engine,
+                ShardConfiguration.of(0, shardCount).withBackfillRowsPerStep(configuration.backfillRowsPerStep())));
+    }
+
+    private void handleStep(List<StepOutput> outputs) {
+        feedChecker.recordStep(outputs);
+        if (!isRunningAction
+                && !backfillActions.isEmpty()
+                && outputs.stream().anyMatch(output -> output.backfillProgress() < 1)) {
+            isRunningAction = true;
+            backfillActions.pop().run();
+            isRunningAction = false;
+        }
     }
 
     /** Returns the latest timestamp as an instant, which is the value of {@code now()}. */
@@ -53,7 +86,7 @@ public final class LockstepDatabase implements SqlDatabase {
 
     @Override
     public void execute(String script) {
-        session.executeScript(script, _ -> {});
+        backend.openSession().executeScript(script, _ -> {});
     }
 
     /** Only a categorized error is a result; an internal one throws. */
@@ -61,7 +94,7 @@ public final class LockstepDatabase implements SqlDatabase {
     public QueryResult query(String sql) {
         List<QueryResult> results = new ArrayList<>();
         try {
-            session.executeScript(sql, rows -> results.add(readRows(rows)));
+            backend.openSession().executeScript(sql, rows -> results.add(readRows(rows)));
             return results.getLast();
         } catch (LockstepException exception) {
             return toFailure(exception);

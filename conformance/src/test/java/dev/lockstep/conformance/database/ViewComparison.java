@@ -3,6 +3,7 @@ package dev.lockstep.conformance.database;
 import dev.lockstep.conformance.database.QueryResult.Failed;
 import dev.lockstep.conformance.database.QueryResult.Succeeded;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.ShardConfiguration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,12 @@ public final class ViewComparison implements AutoCloseable {
     private final Set<String> nonemptyQueries = new HashSet<>();
 
     public ViewComparison(int shardCount) {
-        lockstep = new LockstepDatabase(shardCount);
+        lockstep = new LockstepDatabase(ShardConfiguration.of(0, shardCount));
+    }
+
+    public ViewComparison(int shardCount, int backfillRowsPerStep) {
+        lockstep =
+                new LockstepDatabase(ShardConfiguration.of(0, shardCount).withBackfillRowsPerStep(backfillRowsPerStep));
     }
 
     public SqlDatabase getPostgres() {

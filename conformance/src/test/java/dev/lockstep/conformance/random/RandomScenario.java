@@ -7,97 +7,107 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
- * One seed's schema, views and transactions. Some views exist before the data, some backfill, some read other views,
- * some form families that differ only in constants, and one is dropped. All are compared after every transaction.
+ * One seed's views and transactions. Some views exist before the data, some backfill while transactions run, some read
+ * other views, some form families that differ only in constants, and one is dropped. The engine is restored from a
+ * checkpoint with another shard count. All views are compared after every transaction.
  */
 final class RandomScenario {
     static final int QUERY_COUNT = 20;
-    private static final int TRANSACTION_COUNT = 10;
-    private static final int BACKFILL_TRANSACTION_INDEX = 3;
-    private static final int DROP_TRANSACTION_INDEX = 6;
+    private static final int LOAD_TRANSACTION_COUNT = 2;
 
-    /** The mismatches of a run, and how many of its queries had rows at some timestamp. */
-    record Outcome(List<String> failures, int nonemptyQueryCount) {}
+    /** The mismatches of a run, how many distinct queries had rows at some timestamp, and how many transactions met a backfill. */
+    record Outcome(List<String> failures, int nonemptyQueryCount, int backfillTransactionCount) {}
 
-    private final long seed;
+    private final String name;
     private final Choices choices;
-    private final DataGenerator data;
-    private final List<Relation> relations;
+    private final Workload workload;
+    private final Set<String> distinctQueries = new HashSet<>();
     private final StringBuilder transcript = new StringBuilder();
     private int viewCount;
+    private int transactionCount;
+    private int backfillTransactionCount;
 
-    RandomScenario(long seed) {
-        this.seed = seed;
+    RandomScenario(String workloadName, long seed) {
+        this.name = workloadName + "-" + seed;
         this.choices = new Choices(seed, seed);
-        this.data = new DataGenerator(choices);
-        this.relations = new ArrayList<>(data.getTables());
+        this.workload = workloadName.equals("star") ? new StarWorkload(choices) : new GeneralWorkload(choices);
     }
 
-    /** Runs the scenario. After a failure, its statements are in {@code target/random-SEED.sql}. */
+    /** Runs the scenario. After a failure, its statements are in {@code target/WORKLOAD-SEED.sql}. */
     Outcome run() {
         List<String> failures = new ArrayList<>();
         int nonemptyQueryCount = 0;
-        try (ViewComparison comparison = new ViewComparison(choices.pickNumber(2, 5))) {
+        try (ViewComparison comparison =
+                new ViewComparison(choices.pickNumber(2, 5), choices.pickElement(List.of(8, 64, 2048)))) {
             runSteps(comparison);
-            comparison.getMismatches().forEach(mismatch -> failures.add("seed=" + seed + " " + mismatch));
+            comparison.getMismatches().forEach(mismatch -> failures.add(name + " " + mismatch));
             nonemptyQueryCount = comparison.getNonemptyQueryCount();
         } catch (RuntimeException exception) {
-            failures.add("seed=" + seed + " " + Throwables.getStackTraceAsString(exception));
+            failures.add(name + " " + Throwables.getStackTraceAsString(exception));
         }
         if (!failures.isEmpty()) {
             writeTranscript();
         }
-        return new Outcome(failures, nonemptyQueryCount);
+        return new Outcome(failures, nonemptyQueryCount, backfillTransactionCount);
     }
 
     private void runSteps(ViewComparison comparison) {
-        execute(comparison, data.formatSchema());
+        execute(comparison, workload.formatSchema());
         createViews(comparison, QUERY_COUNT * 2 / 3);
         comparison.compareViews("on empty tables");
-        for (int index = 0; index < TRANSACTION_COUNT; index++) {
-            execute(
-                    comparison,
-                    index < 2
-                            ? data.generateTransaction(15, 95)
-                            : data.generateTransaction(choices.pickNumber(1, 10), 40));
-            if (index == BACKFILL_TRANSACTION_INDEX) {
-                createViews(comparison, QUERY_COUNT);
-            } else if (index == DROP_TRANSACTION_INDEX) {
-                transcript
-                        .append("DROP MATERIALIZED VIEW v")
-                        .append(viewCount - 1)
-                        .append(";\n");
-                comparison.dropView("v" + (viewCount - 1));
-            }
-            comparison.compareViews("after transaction " + index);
-        }
+        runTransactions(comparison, 4);
+        comparison.getLockstep().runDuringBackfill(3, () -> {
+            runTransactions(comparison, 1);
+            backfillTransactionCount++;
+        });
+        createViews(comparison, QUERY_COUNT);
+        comparison.getLockstep().cancelBackfillActions();
+        runTransactions(comparison, 2);
+        comparison.getLockstep().restoreFromCheckpoint(choices.pickNumber(1, 5));
+        runTransactions(comparison, 2);
+        transcript.append("DROP MATERIALIZED VIEW v").append(viewCount - 1).append(";\n");
+        comparison.dropView("v" + (viewCount - 1));
+        runTransactions(comparison, 2);
         comparison.compareAdHocQueries();
     }
 
-    private void createViews(ViewComparison comparison, int totalCount) {
+    private void runTransactions(ViewComparison comparison, int count) {
+        for (int index = 0; index < count; index++) {
+            comparison.getLockstep().advanceTime(choices.pickNumber(1, 25_000));
+            execute(
+                    comparison,
+                    workload.generateTransaction(
+                            transactionCount < LOAD_TRANSACTION_COUNT,
+                            comparison.getLockstep().getTime()));
+            comparison.compareViews("after transaction " + transactionCount++);
+        }
+    }
+
+    private void createViews(ViewComparison comparison, int distinctQueryCount) {
         Map<String, String> queries = new LinkedHashMap<>();
-        while (viewCount < totalCount) {
+        while (distinctQueries.size() < distinctQueryCount) {
             long structureSeed = choices.nextSeed();
-            int depth = choices.pickElement(List.of(0, 0, 1, 1, 1, 2));
-            List<Relation> visibleRelations = List.copyOf(relations);
-            for (int remaining = choices.isChosen(12) ? 3 : 1; remaining > 0 && viewCount < totalCount; remaining--) {
-                QueryGenerator generator =
-                        new QueryGenerator(new Choices(structureSeed, choices.nextSeed()), visibleRelations, depth);
-                List<ValueType> types = generator.pickTypes();
-                String name = "v" + viewCount++;
-                queries.put(name, generator.generateSubquery(types, List.of()));
-                if (depth == 0 && choices.isChosen(15)) {
-                    relations.add(Relation.of(name, types, 0));
-                }
+            Function<Choices, Workload.Query> generator = workload.createQueryGenerator();
+            for (int remaining = choices.isChosen(25) ? 3 : 1;
+                    remaining > 0 && distinctQueries.size() < distinctQueryCount;
+                    remaining--) {
+                Workload.Query query = generator.apply(new Choices(structureSeed, choices.nextSeed()));
+                String viewName = "v" + viewCount++;
+                queries.put(viewName, query.text());
+                distinctQueries.add(query.text());
+                workload.addView(viewName, query);
             }
         }
-        queries.forEach(
-                (name, query) -> transcript.append("CREATE MATERIALIZED VIEW %s AS %s;\n".formatted(name, query)));
+        queries.forEach((viewName, query) ->
+                transcript.append("CREATE MATERIALIZED VIEW %s AS %s;\n".formatted(viewName, query)));
         comparison.createViews(queries);
     }
 
@@ -108,7 +118,7 @@ final class RandomScenario {
 
     private void writeTranscript() {
         try {
-            Files.writeString(Path.of("target", "random-" + seed + ".sql"), transcript);
+            Files.writeString(Path.of("target", name + ".sql"), transcript);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -5,6 +5,7 @@ import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.And;
+import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Failure;
@@ -14,6 +15,7 @@ import dev.lockstep.expression.Expression.Or;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.function.Lowering;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +33,7 @@ public final class ConstantFolder {
             case ColumnReference _, Literal _, Parameter _, Now _, Failure _ -> node;
             case And and when !hasConstantOperands(and) -> Expressions.and(and.operands());
             case Or or when !hasConstantOperands(or) -> Expressions.or(or.operands());
+            case Call call when !hasConstantOperands(call) && isStrictOnNull(call) -> new Literal(null, call.type());
             case Case conditional -> foldCase(conditional);
             default -> hasConstantOperands(node) ? evaluateNode(node) : node;
         };
@@ -38,6 +41,13 @@ public final class ConstantFolder {
 
     private static boolean hasConstantOperands(Expression node) {
         return node.children().stream().allMatch(child -> child instanceof Literal || child instanceof Failure);
+    }
+
+    /** As in PostgreSQL, a constant NULL argument decides a strict call, even if another argument would fail. */
+    private static boolean isStrictOnNull(Call call) {
+        return call.arguments().stream()
+                        .anyMatch(argument -> argument instanceof Literal literal && literal.value() == null)
+                && Lowering.lowerCall(call).strict();
     }
 
     private static Expression evaluateNode(Expression node) {

@@ -1,27 +1,46 @@
 package dev.lockstep.conformance.random;
 
 import com.google.common.collect.ImmutableList;
+import dev.lockstep.sql.decorrelation.Plans;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Generates a schema and transactions that mean the same in Lockstep and in PostgreSQL. */
-final class DataGenerator {
+/** A few small tables with random columns, and queries that use every construct. */
+final class GeneralWorkload implements Workload {
     private static final ImmutableList<ValueType> KEY_TYPES =
             ImmutableList.of(ValueType.INTEGER, ValueType.INTEGER, ValueType.BIGINT, ValueType.TEXT);
 
     private final Choices choices;
     private final List<Relation> tables;
+    private final List<Relation> views = new ArrayList<>();
 
-    DataGenerator(Choices choices) {
+    GeneralWorkload(Choices choices) {
         this.choices = choices;
         this.tables = choices.generateList(3, 4, this::generateTable);
     }
 
-    List<Relation> getTables() {
-        return tables;
+    @Override
+    public Function<Choices, Query> createQueryGenerator() {
+        List<Relation> relations = Plans.concatenate(tables, views);
+        return queryChoices -> {
+            QueryGenerator generator =
+                    new QueryGenerator(queryChoices, relations, queryChoices.pickElement(List.of(0, 0, 1, 1, 1, 2)));
+            List<ValueType> types = generator.pickTypes();
+            return new Query(generator.generateSubquery(types, List.of()), types);
+        };
+    }
+
+    /** Only small queries become inputs, because PostgreSQL expands a view at each use. */
+    @Override
+    public void addView(String name, Query query) {
+        if (query.text().lastIndexOf("SELECT") == 0 && choices.isChosen(15)) {
+            views.add(Relation.of(name, query.types(), 0));
+        }
     }
 
     private Relation generateTable() {
@@ -32,7 +51,8 @@ final class DataGenerator {
         return Relation.of(choices.createName("t"), types, keyColumnCount);
     }
 
-    String formatSchema() {
+    @Override
+    public String formatSchema() {
         StringBuilder script = new StringBuilder();
         for (Relation table : tables) {
             String columns = table.columns().stream()
@@ -44,8 +64,10 @@ final class DataGenerator {
         return script.toString();
     }
 
-    /** Returns a transaction in which about {@code insertPercent} percent of the statements insert. */
-    String generateTransaction(int statementCount, int insertPercent) {
+    @Override
+    public String generateTransaction(boolean isLoad, Instant time) {
+        int statementCount = isLoad ? 15 : choices.pickNumber(1, 10);
+        int insertPercent = isLoad ? 95 : 40;
         return Stream.generate(() -> generateStatement(choices.pickElement(tables), insertPercent) + ";\n")
                 .limit(statementCount)
                 .collect(Collectors.joining());

@@ -1,0 +1,22 @@
+package dev.lockstep.conformance.random;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+
+/** A random schema with its transactions and queries. */
+interface Workload {
+    /** The text and the column types of a query whose columns are named {@code c0, c1, ...}. */
+    record Query(String text, List<ValueType> types) {}
+
+    String formatSchema();
+
+    /** Returns a transaction; with {@code isLoad} it mostly inserts. {@code time} is the current time. */
+    String generateTransaction(boolean isLoad, Instant time);
+
+    /** Returns a generator of one query from given choices. It may read the views that exist now. */
+    Function<Choices, Query> createQueryGenerator();
+
+    /** Offers a view as an input of later queries. */
+    void addView(String name, Query query);
+}
