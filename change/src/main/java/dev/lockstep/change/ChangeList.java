@@ -50,7 +50,7 @@ public final class ChangeList {
     }
 
     /** Returns the group of {@code shape}, adding an empty one if needed. */
-    public Group openGroup(ChangeShape shape) {
+    private Group openGroup(ChangeShape shape) {
         Group group = groupByShape.get(shape);
         if (group == null) {
             group = new Group(groups.size(), shape, new Batch(shape.getWordCount()));
@@ -63,13 +63,18 @@ public final class ChangeList {
     public void append(ChangeShape shape, long[] words) {
         Group group = openGroup(shape);
         group.words().appendRow(words, 1);
-        appendGroupIndex(group.index());
+        ensureCapacity(changeCount + 1);
+        groupIndexes[changeCount++] = group.index();
     }
 
-    /** Appends a change to one of this list's groups, with the words of a row of {@code source}. */
-    public void append(Group group, Batch source, int sourceRow) {
-        group.words().appendRow(source, sourceRow, 1);
-        appendGroupIndex(group.index());
+    /** Returns, for each change, its row in its group. */
+    public int[] computeRows() {
+        int[] nextRows = new int[groups.size()];
+        int[] rows = new int[changeCount];
+        for (int index = 0; index < changeCount; index++) {
+            rows[index] = nextRows[getGroupIndex(index)]++;
+        }
+        return rows;
     }
 
     public void appendAll(ChangeList source) {
@@ -87,14 +92,40 @@ public final class ChangeList {
         }
     }
 
-    /** Appends the changes of {@code source} from index {@code from} up to but excluding {@code to}. */
-    public void appendRange(ChangeList source, int from, int to) {
-        int[] nextRows = new int[source.groups.size()];
-        for (int index = 0; index < to; index++) {
-            Group group = source.groups.get(source.getGroupIndex(index));
-            int row = nextRows[group.index()]++;
-            if (index >= from) {
-                append(openGroup(group.shape()), group.words(), row);
+    /**
+     * Appends the changes of {@code source} at the first {@code count} of {@code indexes}.
+     *
+     * @param sourceRows the result of {@code source.computeRows()}
+     */
+    public void appendSelection(ChangeList source, int[] sourceRows, int[] indexes, int count) {
+        int[] ends = new int[source.groups.size()];
+        for (int index = 0; index < count; index++) {
+            ends[source.getGroupIndex(indexes[index])]++;
+        }
+        int[] targetIndexes = new int[ends.length];
+        for (int group = 0, start = 0; group < ends.length; group++) {
+            int rowCount = ends[group];
+            targetIndexes[group] = rowCount == 0
+                    ? -1
+                    : openGroup(source.groups.get(group).shape()).index();
+            ends[group] = start;
+            start += rowCount;
+        }
+        int[] rowsByGroup = new int[count];
+        ensureCapacity(changeCount + count);
+        for (int index = 0; index < count; index++) {
+            int group = source.getGroupIndex(indexes[index]);
+            rowsByGroup[ends[group]++] = sourceRows[indexes[index]];
+            groupIndexes[changeCount++] = targetIndexes[group];
+        }
+        for (int group = 0, start = 0; group < ends.length; start = ends[group++]) {
+            if (start < ends[group]) {
+                gatherRows(
+                        source.groups.get(group).words(),
+                        rowsByGroup,
+                        start,
+                        ends[group],
+                        groups.get(targetIndexes[group]).words());
             }
         }
     }
@@ -179,6 +210,19 @@ public final class ChangeList {
         }
     }
 
+    private static void gatherRows(Batch source, int[] rows, int from, int to, Batch target) {
+        int offset = target.getRowCount() - from;
+        target.ensureCapacity(offset + to);
+        for (int column = 0; column < source.getColumnCount(); column++) {
+            long[] sourceWords = source.getColumn(column);
+            long[] targetWords = target.getColumn(column);
+            for (int index = from; index < to; index++) {
+                targetWords[offset + index] = sourceWords[rows[index]];
+            }
+        }
+        target.setRowCount(offset + to);
+    }
+
     private static void decodeRows(ByteReader reader, ColumnCodec codec, ValuePool pool, Batch words, int rowCount) {
         int offset = words.getRowCount();
         words.ensureCapacity(offset + rowCount);
@@ -205,11 +249,6 @@ public final class ChangeList {
             }
         }
         changeCount = end;
-    }
-
-    private void appendGroupIndex(int groupIndex) {
-        ensureCapacity(changeCount + 1);
-        groupIndexes[changeCount++] = groupIndex;
     }
 
     private void ensureCapacity(int capacity) {

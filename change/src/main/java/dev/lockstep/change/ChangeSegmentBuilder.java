@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 
 /**
  * Builds segments. Changes go into the open transaction, which {@link #commitTransaction} closes. Adding a change does
@@ -78,7 +79,9 @@ public final class ChangeSegmentBuilder {
         changes = spareChanges;
         spareChanges = committed;
         if (committed.getChangeCount() > committedChangeCount) {
-            changes.appendRange(committed, committedChangeCount, committed.getChangeCount());
+            int[] openIndexes = IntStream.range(committedChangeCount, committed.getChangeCount())
+                    .toArray();
+            changes.appendSelection(committed, committed.computeRows(), openIndexes, openIndexes.length);
             committed.truncate(committedChangeCount);
         }
         ChangeSegment segment = ChangeSegment.encode(transactionSizes.toLongArray(), committed, codec, pool);

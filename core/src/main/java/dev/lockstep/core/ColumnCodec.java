@@ -25,6 +25,7 @@ public final class ColumnCodec {
 
     private static final int MAX_DICTIONARY_SIZE = 64;
     private static final int DICTIONARY_SLOT_BITS = 9;
+    private static final long DICTIONARY_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int MIN_DICTIONARY_ROW_COUNT = 16;
     private static final long MIN_DICTIONARY_RANGE = 1L << 40;
 
@@ -173,7 +174,7 @@ public final class ColumnCodec {
         int size = 0;
         for (int index = 0; index < count; index++) {
             long word = words[offset + index];
-            int slot = (int) (Hashing.combine(0, word) >>> (Long.SIZE - DICTIONARY_SLOT_BITS));
+            int slot = (int) (((word ^ (word >>> 29)) * DICTIONARY_MULTIPLIER) >>> (Long.SIZE - DICTIONARY_SLOT_BITS));
             int code;
             while ((code = dictionarySlots[slot] - 1) >= 0 && dictionary[code] != word) {
                 slot = (slot + 1) & (dictionarySlots.length - 1);

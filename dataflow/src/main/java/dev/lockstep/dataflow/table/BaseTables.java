@@ -6,6 +6,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.plan.catalog.Catalog;
@@ -113,10 +114,8 @@ public final class BaseTables {
         int[] transactionStarts = segment.appendTo(decoded, codec, pool);
         router.split(decoded, transactionStarts[skipCount], (changes, shard) -> {
             if (shard == shardIndex) {
-                ChangeList copy = new ChangeList();
-                copy.appendAll(changes);
                 hasOwnKeylessEdit |= editsKeylessTable(changes);
-                shares.add(new Share(order, () -> pending.appendAll(copy)));
+                shares.add(new Share(order, () -> pending.appendAll(changes)));
             } else {
                 writeShare(order, changes, writerByShard.apply(shard));
             }
@@ -200,9 +199,7 @@ public final class BaseTables {
                 .writeInt(0)
                 .getSize();
         changes.encode(codec, pool, writer);
-        int end = writer.getSize();
-        writer.setSize(start - Integer.BYTES);
-        writer.writeInt(end - start).setSize(end);
+        LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
     }
 
     /** Tables do not depend on each other, so each takes all its pending changes in turn. */

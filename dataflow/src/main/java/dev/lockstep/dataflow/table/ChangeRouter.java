@@ -5,7 +5,6 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,70 +21,54 @@ final class ChangeRouter {
     private final ValuePool pool;
     private final int shardIndex;
     private final IntFunction<@Nullable BaseTable> tableById;
-    private final @Nullable Destination[] destinations;
+    private final int shardCount;
+    private final IntArrayList[] changeIndexesByShard;
     private final IntArrayList usedShards = new IntArrayList();
-
-    /** One shard's changes, and its group for each group of the source. */
-    private static final class Destination {
-        final ChangeList changes = new ChangeList();
-        ChangeList.@Nullable Group[] groups = new ChangeList.Group[0];
-    }
+    private final ChangeList remoteChanges = new ChangeList();
 
     ChangeRouter(ValuePool pool, int shardIndex, int shardCount, IntFunction<@Nullable BaseTable> tableById) {
         this.pool = pool;
         this.shardIndex = shardIndex;
+        this.shardCount = shardCount;
         this.tableById = tableById;
-        this.destinations = new Destination[shardCount];
+        changeIndexesByShard = new IntArrayList[shardCount];
+        Arrays.setAll(changeIndexesByShard, _ -> new IntArrayList(0));
     }
 
-    /** Passes each shard that gets any of the changes from {@code firstChange} on its share, which is reused afterward. */
+    /**
+     * Passes each shard that gets any of the changes from {@code firstChange} on its share. The consumer may keep this
+     * shard's list; the others are reused.
+     */
     void split(ChangeList source, int firstChange, ObjIntConsumer<ChangeList> consumer) {
-        List<ChangeList.Group> groups = source.getGroups();
-        int[][] shardsByGroup = new int[groups.size()][];
-        Arrays.setAll(shardsByGroup, index -> computeShards(groups.get(index)));
-        int[] nextRows = new int[groups.size()];
-        for (int index = 0; index < source.getChangeCount(); index++) {
-            int groupIndex = source.getGroupIndex(index);
-            int row = nextRows[groupIndex]++;
-            int shard = index < firstChange ? NO_SHARD : shardsByGroup[groupIndex][row];
+        int[][] shardsByGroup = new int[source.getGroups().size()][];
+        Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index)));
+        int[] rows = source.computeRows();
+        for (int index = firstChange; index < rows.length; index++) {
+            int shard = shardsByGroup[source.getGroupIndex(index)][rows[index]];
             if (shard >= 0) {
-                append(shard, groups, groupIndex, row);
+                assignChange(index, shard);
             } else if (shard == ALL_SHARDS) {
-                for (int target = 0; target < destinations.length; target++) {
-                    append(target, groups, groupIndex, row);
+                for (int target = 0; target < shardCount; target++) {
+                    assignChange(index, target);
                 }
             }
         }
         for (int shard : usedShards) {
-            ChangeList changes = getDestination(shard).changes;
+            IntArrayList indexes = changeIndexesByShard[shard];
+            ChangeList changes = shard == shardIndex ? new ChangeList() : remoteChanges;
+            changes.appendSelection(source, rows, indexes.elements(), indexes.size());
             consumer.accept(changes, shard);
-            changes.clear();
+            remoteChanges.clear();
+            indexes.clear();
         }
         usedShards.clear();
     }
 
-    private void append(int shard, List<ChangeList.Group> sourceGroups, int groupIndex, int row) {
-        Destination destination = getDestination(shard);
-        if (destination.changes.getChangeCount() == 0) {
-            destination.groups = new ChangeList.Group[sourceGroups.size()];
+    private void assignChange(int changeIndex, int shard) {
+        if (changeIndexesByShard[shard].isEmpty()) {
             usedShards.add(shard);
         }
-        ChangeList.Group source = sourceGroups.get(groupIndex);
-        ChangeList.Group target = destination.groups[groupIndex];
-        if (target == null) {
-            target = destination.changes.openGroup(source.shape());
-            destination.groups[groupIndex] = target;
-        }
-        destination.changes.append(target, source.words(), row);
-    }
-
-    private Destination getDestination(int shard) {
-        Destination destination = destinations[shard];
-        if (destination == null) {
-            destination = new Destination();
-            destinations[shard] = destination;
-        }
-        return destination;
+        changeIndexesByShard[shard].add(changeIndex);
     }
 
     private int[] computeShards(ChangeList.Group group) {
@@ -102,7 +85,7 @@ final class ChangeRouter {
                 for (long[] column : keyColumns) {
                     hash = Hashing.combine(hash, pool.hash(column[row]));
                 }
-                shards[row] = Hashing.getRangeIndex(hash, destinations.length);
+                shards[row] = Hashing.getRangeIndex(hash, shardCount);
             }
         } else {
             Arrays.fill(shards, shardIndex);
