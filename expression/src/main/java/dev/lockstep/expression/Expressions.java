@@ -12,7 +12,6 @@ import dev.lockstep.expression.Expression.Or;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.function.Lowering;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,11 +78,11 @@ public final class Expressions {
         if (children.isEmpty()) {
             return rule.apply(expression);
         }
-        List<Expression> transformed = new ArrayList<>(children.size());
-        for (Expression child : children) {
-            transformed.add(transform(child, rule));
+        Expression[] transformed = new Expression[children.size()];
+        for (int index = 0; index < transformed.length; index++) {
+            transformed[index] = transform(children.get(index), rule);
         }
-        return rule.apply(expression.withChildren(transformed));
+        return rule.apply(expression.withChildren(List.of(transformed)));
     }
 
     /** Replaces each column index by its image under {@code mapping}. */

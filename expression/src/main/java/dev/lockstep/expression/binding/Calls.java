@@ -1,5 +1,6 @@
 package dev.lockstep.expression.binding;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
@@ -15,6 +16,7 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.expression.function.Overload;
 import dev.lockstep.expression.value.WordComparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -74,9 +76,7 @@ public final class Calls {
             case IS_NULL -> Expressions.isNull(Coercions.resolveUnknown(arguments.getFirst()));
             case NORMALIZE -> normalizeKey(arguments.getFirst());
             case EQUAL, NOT_EQUAL, IS_NOT_DISTINCT_FROM -> {
-                List<Expression> keys = alignOperands(function, arguments).stream()
-                        .map(Calls::normalizeKey)
-                        .toList();
+                List<Expression> keys = Lists.transform(alignOperands(function, arguments), Calls::normalizeKey);
                 yield new Call(function, keys, DataType.BOOLEAN);
             }
             case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
@@ -141,10 +141,10 @@ public final class Calls {
 
     private static Expression bindOverload(ScalarFunction function, List<Expression> arguments) {
         Overload overload = OverloadResolver.resolveOverload(function, Coercions.getTypes(arguments));
-        List<Expression> converted = IntStream.range(0, arguments.size())
-                .mapToObj(index -> Coercions.coerceToKind(
-                        arguments.get(index), overload.parameters().get(index)))
-                .toList();
+        List<Expression> converted = new ArrayList<>(arguments.size());
+        for (TypeKind parameter : overload.parameters()) {
+            converted.add(Coercions.coerceToKind(arguments.get(converted.size()), parameter));
+        }
         DataType type = overload.result() == TypeKind.NUMERIC
                 ? NumericScales.deriveResultType(function, converted)
                 : DataType.of(overload.result());
@@ -182,11 +182,11 @@ public final class Calls {
         }
         List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
         DataType common = findComparisonType(resolved, function.getDisplayName());
-        return resolved.stream()
-                .map(operand -> !(operand instanceof Literal) && hasSameEncoding(operand.type(), common)
+        return Lists.transform(
+                resolved,
+                operand -> !(operand instanceof Literal) && hasSameEncoding(operand.type(), common)
                         ? operand
-                        : Coercions.convert(operand, common))
-                .toList();
+                        : Coercions.convert(operand, common));
     }
 
     private static DataType findComparisonType(List<Expression> operands, String construct) {

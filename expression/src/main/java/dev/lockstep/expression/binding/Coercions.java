@@ -1,5 +1,6 @@
 package dev.lockstep.expression.binding;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -104,7 +105,7 @@ public final class Coercions {
     public static List<Expression> unify(List<? extends Expression> operands, String construct) {
         List<Expression> resolved = resolveUnknownOperands(operands, construct);
         DataType common = findCommonType(getTypes(resolved), construct);
-        return resolved.stream().map(operand -> convert(operand, common)).toList();
+        return List.copyOf(Lists.transform(resolved, operand -> convert(operand, common)));
     }
 
     static boolean haveCommonType(DataType left, DataType right) {
@@ -142,7 +143,7 @@ public final class Coercions {
     }
 
     static List<DataType> getTypes(List<? extends Expression> operands) {
-        return operands.stream().map(Expression::type).toList();
+        return Lists.transform(operands, Expression::type);
     }
 
     /** Converts without checking a context. */
@@ -157,16 +158,27 @@ public final class Coercions {
             ValuePool pool = new ValuePool();
             return new Literal(Values.toObject(TextInput.parse(text, target, pool), target, pool), target);
         }
-        if (operand instanceof Literal(Long value, DataType _) && isUnboundedFixedPoint(target)) {
-            return new Literal(target.isInteger() ? value : BigDecimal.valueOf(value), target);
+        if (operand instanceof Literal(Number value, DataType source)
+                && !source.isFloatingPoint()
+                && holdsExactly(target, value)) {
+            return new Literal(
+                    value instanceof Long integer && !target.isInteger() ? BigDecimal.valueOf(integer) : value, target);
         }
         return ConstantFolder.foldNode(new Cast(operand, target));
     }
 
-    /** Returns whether {@code type} is fixed-point and holds every integer. */
-    private static boolean isUnboundedFixedPoint(DataType type) {
-        return type.kind() == TypeKind.BIGINT
-                || (type.kind() == TypeKind.NUMERIC && type.isFixedPoint() && type.precision() == DataType.UNSPECIFIED);
+    /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */
+    private static boolean holdsExactly(DataType type, Number value) {
+        if (type.isInteger()) {
+            return value instanceof Long integer
+                    && (type.kind() == TypeKind.BIGINT
+                            || (type.kind() == TypeKind.INTEGER && integer.intValue() == integer.longValue()));
+        }
+        BigDecimal decimal = value instanceof BigDecimal exact ? exact : BigDecimal.valueOf(value.longValue());
+        return type.isFixedPoint()
+                && decimal.scale() <= type.scale()
+                && (type.precision() == DataType.UNSPECIFIED
+                        || decimal.precision() - decimal.scale() <= type.precision() - type.scale());
     }
 
     private static DataType mergeTypes(DataType left, DataType right) {

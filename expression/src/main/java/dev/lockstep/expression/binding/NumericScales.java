@@ -30,11 +30,14 @@ final class NumericScales {
     }
 
     private static int combineScales(List<Expression> arguments, IntBinaryOperator operator) {
-        return arguments.stream().allMatch(argument -> argument.type().isFixedPoint())
-                ? arguments.stream()
-                        .mapToInt(argument -> argument.type().scale())
-                        .reduce(0, operator)
-                : DataType.UNSPECIFIED;
+        int scale = 0;
+        for (Expression argument : arguments) {
+            if (!argument.type().isFixedPoint()) {
+                return DataType.UNSPECIFIED;
+            }
+            scale = operator.applyAsInt(scale, argument.type().scale());
+        }
+        return scale;
     }
 
     private static long getRoundingScale(Expression digitCount) {

@@ -1,8 +1,12 @@
 package dev.lockstep.expression.binding;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.core.TypeKind;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** PostgreSQL's type categories. Each lists its types so that one converts implicitly to all later ones. */
 enum TypeCategory {
@@ -13,6 +17,14 @@ enum TypeCategory {
     INTERVAL(TypeKind.INTERVAL),
     UUID(TypeKind.UUID);
 
+    private static final Map<TypeKind, TypeCategory> BY_KIND = new EnumMap<>(TypeKind.class);
+
+    static {
+        for (TypeCategory category : values()) {
+            category.kinds.forEach(kind -> BY_KIND.put(kind, category));
+        }
+    }
+
     private final ImmutableList<TypeKind> kinds;
 
     TypeCategory(TypeKind... kinds) {
@@ -20,12 +32,7 @@ enum TypeCategory {
     }
 
     static TypeCategory forKind(TypeKind kind) {
-        for (TypeCategory category : values()) {
-            if (category.kinds.contains(kind)) {
-                return category;
-            }
-        }
-        throw new IllegalArgumentException("no category for kind=" + kind);
+        return requireNonNull(BY_KIND.get(kind));
     }
 
     static boolean isPreferred(TypeKind kind) {
@@ -34,7 +41,10 @@ enum TypeCategory {
 
     /** Returns whether {@code target} is {@code source} or a later type of the same category. */
     static boolean isWidening(TypeKind source, TypeKind target) {
+        if (source == target) {
+            return true;
+        }
         List<TypeKind> kinds = forKind(source).kinds;
-        return kinds.indexOf(target) >= kinds.indexOf(source);
+        return kinds.indexOf(target) > kinds.indexOf(source);
     }
 }

@@ -40,7 +40,12 @@ public final class ConstantFolder {
     }
 
     private static boolean hasConstantOperands(Expression node) {
-        return node.children().stream().allMatch(child -> child instanceof Literal || child instanceof Failure);
+        for (Expression child : node.children()) {
+            if (!(child instanceof Literal || child instanceof Failure)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** As in PostgreSQL, a constant NULL argument decides a strict call, even if another argument would fail. */

@@ -154,7 +154,9 @@ final class WriteBinder {
         boolean isConstant = value instanceof Literal literal && literal.value() != null;
         if (isConstant
                 && Coercions.coerce(value, type, CoercionContext.ASSIGNMENT) instanceof Literal converted
-                && Calls.bind(ScalarFunction.EQUAL, converted, value).equals(Expressions.TRUE)) {
+                && ((type.isInteger() && value.type().isInteger())
+                        || converted.equals(value)
+                        || Calls.bind(ScalarFunction.EQUAL, converted, value).equals(Expressions.TRUE))) {
             return Stream.of(converted);
         }
         return Stream.empty();
