@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.join;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.AccumulatorTable;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -146,8 +147,9 @@ public final class MultimapJoin extends JoinOperator {
         markNonemptyGroups(rows, rightKeys, changes);
         Batch keys = Batches.projectColumns(rows, rightKeys);
         int[] groups = scratch.allocateIndexes();
-        RowAccumulator distinctKeys = context.createAccumulator(rightKeys.length, 0);
+        AccumulatorTable distinctKeys = new AccumulatorTable(rightKeys.length, 0, pool, scratch);
         distinctKeys.numberKeys(keys, groups);
+        distinctKeys.clear();
         for (int row = 0, groupCount = 0; row < count; row++) {
             boolean isFirstOfKey = groups[row] == groupCount;
             groupCount += isFirstOfKey ? 1 : 0;

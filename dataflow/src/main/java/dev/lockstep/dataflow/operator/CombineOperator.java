@@ -88,11 +88,11 @@ public final class CombineOperator extends StreamOperator {
             bypassStepCount = Math.max(0, bypassStepCount - 1);
             return;
         }
-        if (summedRowCount >= MIN_SAMPLE_ROWS && sums.getSize() > MAX_DISTINCT_FRACTION * summedRowCount) {
+        sums.drain(this::emit);
+        if (summedRowCount >= MIN_SAMPLE_ROWS && sums.getDrainedKeyCount() > MAX_DISTINCT_FRACTION * summedRowCount) {
             bypassStepCount = BYPASS_STEP_COUNT;
         }
         summedRowCount = 0;
-        sums.drain(this::emit);
     }
 
     private Batch combineRows(Batch rows) {

@@ -65,10 +65,18 @@ final class Partition {
 
     /** Visits each changed row and its change of weight. The array is reused between rows. */
     void forEachChange(ObjLongConsumer<long[]> visitor) {
+        forEachChange(WordRange.ALL, visitor);
+    }
+
+    /** Visits the changes but those that {@code range} excludes. */
+    void forEachChange(WordRange range, ObjLongConsumer<long[]> visitor) {
         long[][] columns = delta.getColumns();
         long[] words = new long[columns.length];
         for (int index = from; index < to; index++) {
             int row = deltaRows[index];
+            if (range.excludes(columns, row)) {
+                continue;
+            }
             for (int column = 0; column < words.length; column++) {
                 words[column] = columns[column][row];
             }

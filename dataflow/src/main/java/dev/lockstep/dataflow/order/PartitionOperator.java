@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.AccumulatorTable;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
@@ -29,22 +30,25 @@ abstract class PartitionOperator<S> extends StreamOperator {
     /** A smaller partition is summarized again at each change, so that many small ones cost no heap. */
     private static final int MIN_CACHED_ROWS = 12;
 
+    private static final int MAX_RETAINED_DELTA_ROWS = 1 << 16;
+
     private final int[] partitionColumns;
     private final Arrangement state;
     private final RowAccumulator input;
-    private final RowAccumulator partitionKeys;
+    private final AccumulatorTable partitionKeys;
     private final RowAccumulator output;
     private final Map<Partition.Key, S> cache = new HashMap<>();
-    private final int width;
+    private Batch delta;
     private Batch outputChunk = new Batch(0);
 
     PartitionOperator(OperatorContext context, StreamShape shape, int[] partitionColumns) {
         super(context);
         this.partitionColumns = partitionColumns;
-        width = shape.valueCount();
+        int width = shape.valueCount();
         state = new Arrangement(context, "rows", shape, partitionColumns, false);
+        delta = new Batch(width);
         input = context.createAccumulator(width, 0);
-        partitionKeys = context.createAccumulator(partitionColumns.length, 0);
+        partitionKeys = new AccumulatorTable(partitionColumns.length, 0, pool, scratch);
         output = context.createAccumulator(context.getNode().valueTypes().size(), 0);
     }
 
@@ -75,9 +79,9 @@ abstract class PartitionOperator<S> extends StreamOperator {
         if (input.isEmpty()) {
             return;
         }
-        Batch delta = new Batch(width, input.getSize());
+        delta.clear();
         input.drain(delta::appendAll);
-        List<Partition> partitions = listPartitions(delta);
+        List<Partition> partitions = listPartitions();
         outputChunk = scratch.allocateBatch(context.getNode().valueTypes().size());
         List<S> summaries = new ArrayList<>(partitions.size());
         for (Partition partition : partitions) {
@@ -97,9 +101,12 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
         output.addRows(outputChunk);
         output.drain(this::emit);
+        if (delta.getRowCount() > MAX_RETAINED_DELTA_ROWS) {
+            delta = new Batch(delta.getColumnCount());
+        }
     }
 
-    private List<Partition> listPartitions(Batch delta) {
+    private List<Partition> listPartitions() {
         Batch keys = Batches.projectColumns(delta, partitionColumns);
         IntArrayList groups = new IntArrayList(delta.getRowCount());
         scratch.forEachChunk(keys, chunk -> {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A total order on rows of words: by the sort keys, and then by every column, ascending with NULLs last. Error values
@@ -54,6 +55,20 @@ final class RowOrdering implements Comparator<long[]> {
             order = Long.compare(pool.hash(left[column]), pool.hash(right[column]));
         }
         return order;
+    }
+
+    /** Returns a range that excludes only rows that sort after {@code bound}. */
+    WordRange getRangeUpTo(long @Nullable [] bound) {
+        if (bound == null
+                || keys.length == 0
+                || !keys[0].comparator.isInlineOrdered()
+                || !Words.isInline(bound[keys[0].column])) {
+            return WordRange.ALL;
+        }
+        long word = bound[keys[0].column];
+        return keys[0].isDescending
+                ? new WordRange(keys[0].column, word, Long.MAX_VALUE)
+                : new WordRange(keys[0].column, Long.MIN_VALUE, word);
     }
 
     /** Compares by the sort keys alone; rows that are equal in this order are peers. */

@@ -40,7 +40,7 @@ final class TopRows {
 
     /** Applies the partition's changes, which are already stored, and reports each change of the selection. */
     void applyChanges(Partition partition, ObjLongConsumer<long[]> listener) {
-        partition.forEachChange((words, weight) -> addRow(words, weight, listener));
+        partition.forEachChange(ordering.getRangeUpTo(bound), (words, weight) -> addRow(words, weight, listener));
         fillSelection(listener);
         if (selectedWeight < limit && bound != null) {
             reloadReserve(partition);

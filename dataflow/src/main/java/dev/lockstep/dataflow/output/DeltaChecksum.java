@@ -3,6 +3,8 @@ package dev.lockstep.dataflow.output;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import java.util.Arrays;
 
 /**
  * The checksum of a Z-set: the sum of weight times row hash, modulo 2^64. It is linear, so it depends on neither the
@@ -14,16 +16,32 @@ public final class DeltaChecksum {
     private DeltaChecksum() {}
 
     public static long compute(Batch rows, ValuePool pool) {
-        long[][] columns = rows.getColumns();
+        return compute(rows, pool, new long[rows.getRowCount()]);
+    }
+
+    /** Computes the checksum column by column, in loops that vectorize; {@code hashes} is scratch space for each row. */
+    public static long compute(Batch rows, ValuePool pool, long[] hashes) {
+        int count = rows.getRowCount();
+        Arrays.fill(hashes, 0, count, 0);
+        for (long[] column : rows.getColumns()) {
+            addColumn(column, count, pool, hashes);
+        }
         long[] weights = rows.getWeights();
         long checksum = 0;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            long polynomial = 0;
-            for (long[] column : columns) {
-                polynomial = polynomial * COLUMN_MULTIPLIER + pool.hash(column[row]);
-            }
-            checksum += weights[row] * Hashing.combine(Hashing.SEED, polynomial);
+        for (int row = 0; row < count; row++) {
+            checksum += weights[row] * Hashing.combine(Hashing.SEED, hashes[row]);
         }
         return checksum;
+    }
+
+    private static void addColumn(long[] words, int count, ValuePool pool, long[] hashes) {
+        long minimum = 0;
+        for (int row = 0; row < count; row++) {
+            hashes[row] = hashes[row] * COLUMN_MULTIPLIER + words[row];
+            minimum = Math.min(minimum, words[row]);
+        }
+        for (int row = 0; row < count && !Words.isInline(minimum); row++) {
+            hashes[row] += pool.hash(words[row]) - words[row];
+        }
     }
 }

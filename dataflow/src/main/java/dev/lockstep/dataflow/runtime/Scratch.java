@@ -13,6 +13,8 @@ public final class Scratch {
     /** The most rows that an operator receives in one call. */
     public static final int CHUNK_ROWS = 1024;
 
+    private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
+    private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
     private int columnCount;
@@ -47,6 +49,14 @@ public final class Scratch {
     /** Returns an empty batch with capacity for one chunk. */
     public Batch allocateBatch(int width) {
         return new Batch(allocateColumns(width), allocateColumn(), 0);
+    }
+
+    ArrayPool<long[]> getWordArrays() {
+        return wordArrays;
+    }
+
+    ArrayPool<int[]> getSlotArrays() {
+        return slotArrays;
     }
 
     /** Returns the top of the stack, for {@link #release}. */

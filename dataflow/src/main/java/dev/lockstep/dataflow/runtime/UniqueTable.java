@@ -43,21 +43,43 @@ public final class UniqueTable {
 
     /** Applies a chunk of a consolidated delta, in which a key's new row may precede the retraction of its old row. */
     public void addRows(Batch delta) {
-        int count = delta.getRowCount();
-        long[][] columns = Batches.projectColumns(delta, storedColumns).getColumns();
-        long[] weights = delta.getWeights();
+        long mark = scratch.getMark();
+        Batch changes = dropOverwrittenRows(Batches.projectColumns(delta, storedColumns));
+        int count = changes.getRowCount();
+        long[][] columns = changes.getColumns();
+        long[] weights = changes.getWeights();
         int[] rows = scratch.allocateIndexes();
         table.findOrInsertAll(columns, count, rows);
-        for (int index = 0; index < count; index++) {
-            for (int column = keyColumns.length; column < columns.length && weights[index] > 0; column++) {
-                table.set(rows[index], column, columns[column][index]);
+        for (int column = keyColumns.length; column < columns.length; column++) {
+            long[] words = columns[column];
+            for (int index = 0; index < count; index++) {
+                if (weights[index] > 0) {
+                    table.set(rows[index], column, words[index]);
+                }
             }
         }
+        int removedCount = 0;
         for (int index = 0; index < count; index++) {
             if (weights[index] < 0 && hasValues(rows[index], columns, index)) {
-                table.remove(rows[index]);
+                rows[removedCount++] = rows[index];
             }
         }
+        table.removeAll(rows, removedCount);
+        scratch.release(mark);
+    }
+
+    /** Drops each retraction that is directly followed by the new row of its key. */
+    private Batch dropOverwrittenRows(Batch rows) {
+        int rowCount = rows.getRowCount();
+        long[] differences = Updates.compareAdjacentRows(rows, keyColumns.length, scratch);
+        long[] weights = rows.getWeights();
+        int[] selection = scratch.allocateIndexes();
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            selection[count] = row;
+            count += differences[row] == 0 && weights[row] < 0 ? 0 : 1;
+        }
+        return scratch.selectRows(rows, selection, count);
     }
 
     private boolean hasValues(int row, long[][] columns, int index) {

@@ -15,23 +15,39 @@ public final class Updates {
         return new Batch(columns, WEIGHTS, 2 * updateCount);
     }
 
+    /** Returns a word per row that is 0 if the next row has the opposite weight and the same leading columns. */
+    static long[] compareAdjacentRows(Batch rows, int columnCount, Scratch scratch) {
+        int lastRow = Math.max(0, rows.getRowCount() - 1);
+        long[] weights = rows.getWeights();
+        long[] differences = scratch.allocateColumn();
+        for (int row = 0; row < lastRow; row++) {
+            differences[row] = weights[row] + weights[row + 1];
+        }
+        differences[lastRow] = 1;
+        for (int column = 0; column < columnCount; column++) {
+            long[] words = rows.getColumn(column);
+            for (int row = 0; row < lastRow; row++) {
+                differences[row] |= words[row] ^ words[row + 1];
+            }
+        }
+        return differences;
+    }
+
     /** Returns a chunk without measures, less the adjacent pairs of rows that cancel. */
     public static Batch dropUnchanged(Batch rows, Scratch scratch) {
         int rowCount = rows.getRowCount();
-        long[] weights = rows.getWeights();
-        long[] differences = scratch.allocateColumn();
+        long[] differences = compareAdjacentRows(rows, rows.getColumnCount(), scratch);
+        long signs = -1;
         for (int row = 0; row < rowCount - 1; row++) {
-            differences[row] = weights[row] + weights[row + 1];
+            signs &= differences[row] | -differences[row];
         }
-        for (long[] column : rows.getColumns()) {
-            for (int row = 0; row < rowCount - 1; row++) {
-                differences[row] |= column[row] ^ column[row + 1];
-            }
+        if (signs < 0) {
+            return rows;
         }
         int[] selection = scratch.allocateIndexes();
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
-            if (differences[row] == 0 && row + 1 < rowCount) {
+            if (differences[row] == 0) {
                 row++;
             } else {
                 selection[count++] = row;

@@ -6,6 +6,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaChecksum;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.runtime.Scratch;
 import java.util.List;
 
 /** Collects one view's delta for the current timestamp, encoding each chunk while it is still cached. */
@@ -21,11 +22,11 @@ final class DeltaWriter {
         this.viewId = viewId;
     }
 
-    void addRows(Batch rows, DeltaCodec codec, ValuePool pool) {
+    void addRows(Batch rows, DeltaCodec codec, ValuePool pool, Scratch scratch) {
         if (!rows.isEmpty()) {
-            codec.encode(rows, pool, bytes);
             rowCount += rows.getRowCount();
-            checksum += DeltaChecksum.compute(rows, pool);
+            checksum += DeltaChecksum.compute(rows, pool, scratch.allocateColumn());
+            codec.encode(rows, pool, bytes);
         }
     }
 

@@ -208,7 +208,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         }
         if (isPublishing) {
             hasOutput = true;
-            writers.get(route).addRows(Batches.projectColumns(rows, viewColumns), codec, pool);
+            writers.get(route).addRows(Batches.projectColumns(rows, viewColumns), codec, pool, scratch);
         }
     }
 }

@@ -54,7 +54,7 @@ final class ViewMapper {
             return;
         }
         int[] routes = scratch.allocateIndexes();
-        routeTable.findRoutes(rows, routeCount, routes);
+        routeTable.findRoutes(rows, routes);
         if (predicate != null) {
             applyPredicate(predicate.evaluate(rows)[0], rows, routes, receiver);
         }

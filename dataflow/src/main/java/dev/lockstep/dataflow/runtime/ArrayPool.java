@@ -1,0 +1,41 @@
+package dev.lockstep.dataflow.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Recycles the arrays that operators hold for part of a timestamp. The array returned last is taken first, so operators
+ * that run one after another work in the same, cached memory. Lengths are powers of two.
+ */
+final class ArrayPool<T> {
+    private static final long MAX_POOLED_ELEMENTS = 1 << 22;
+
+    private final IntFunction<T> factory;
+    private final List<Deque<T>> arraysByLengthBits =
+            Stream.<Deque<T>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
+    private long pooledElementCount;
+
+    ArrayPool(IntFunction<T> factory) {
+        this.factory = factory;
+    }
+
+    /** Returns a new array, or one with the content that it was returned with. */
+    T takeArray(int length) {
+        T array = arraysByLengthBits.get(Integer.numberOfTrailingZeros(length)).pollLast();
+        if (array == null) {
+            return factory.apply(length);
+        }
+        pooledElementCount -= length;
+        return array;
+    }
+
+    void returnArray(T array, int length) {
+        if (length > 0 && pooledElementCount + length <= MAX_POOLED_ELEMENTS) {
+            pooledElementCount += length;
+            arraysByLengthBits.get(Integer.numberOfTrailingZeros(length)).addLast(array);
+        }
+    }
+}
