@@ -9,32 +9,30 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.evaluation.Evaluator;
 import java.util.List;
 
 /** Filters and projects a relation's rows into a page. */
-final class PageBuilder {
+final class PageBuilder implements AutoCloseable {
     /** Bounds the time that one page keeps the shard from its next step to about a millisecond. */
     private static final int MAX_EXAMINED_ROW_COUNT = 8192;
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private final ValuePool pool;
-    private final Evaluator filter;
-    private final int[] filterColumns;
+    private final RowSelector selector;
     private final int[] columns;
     private final Batch output;
     private long examinedRowCount;
     private long sizeBytes;
 
-    PageBuilder(ReadRequest request, ValuePool pool) {
+    /** {@code scanRowCount} is the number of rows that all pages together examine. */
+    PageBuilder(ReadRequest request, long scanRowCount, ValuePool pool) {
         Expression predicate = Expressions.bindNow(request.filter(), request.timestamp());
         this.pool = pool;
-        this.filter = Evaluator.create(predicate, pool);
-        this.filterColumns =
-                Expressions.getReferencedColumns(predicate).stream().toArray();
+        this.selector = new RowSelector(predicate, scanRowCount, pool);
         this.columns = Ints.toArray(request.columns());
         this.output = new Batch(columns.length);
     }
@@ -50,20 +48,19 @@ final class PageBuilder {
 
     /** Adds the rows that pass the filter, and throws the error of a row for which the filter fails. */
     void addRows(Batch rows) {
-        long[] words = new long[rows.getColumnCount()];
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            for (int column : filterColumns) {
-                words[column] = rows.getWord(column, row);
-            }
-            long condition = filter.evaluate(words);
-            if (Words.isError(condition)) {
-                ErrorCode code = Words.toError(condition);
-                throw LockstepException.format(code, "the filter fails for a row with error=%s", code.getWireName());
-            }
-            if (condition == Words.TRUE) {
-                addRow(rows, row);
-            }
+        selector.selectRows(rows);
+        if (!selector.getErrors().isEmpty()) {
+            ErrorCode code = Words.toError(selector.getErrors().getWord(0, 0));
+            throw LockstepException.format(code, "the filter fails for a row with error=%s", code.getWireName());
         }
+        for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
+            addRow(rows, (int) selector.getMatches().getWeight(index));
+        }
+    }
+
+    @Override
+    public void close() {
+        selector.close();
     }
 
     ReadPage build(long nextPosition, List<ViewError> errors, ColumnCodec codec) {

@@ -6,7 +6,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.output.ViewError;
-import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Serves one shard's tables and views as of any timestamp within the store's history, one bounded page at a time, between
@@ -75,18 +75,15 @@ public final class ShardReader {
      */
     public ReadPage read(ReadRequest request) {
         checkTimestamp(request.timestamp());
-        PageBuilder page = new PageBuilder(request, store.getPool());
-        BaseTable table = tables.findTable(request.relationId());
-        long nextPosition = switch (table) {
-            case KeylessTable keyless -> readChunks(keyless, request, page);
-            case KeyedTable keyed ->
-                readRows(
-                        new ViewSource(keyed.getRows(), listKeyColumns(keyed.getDefinition()), keyed::toTableOrder),
-                        request,
-                        page);
-            case null -> readRows(getViewSource(request), request, page);
+        return switch (tables.findTable(request.relationId())) {
+            case KeylessTable table ->
+                buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
+            case KeyedTable table ->
+                readSource(
+                        new ViewSource(table.getRows(), listKeyColumns(table.getDefinition()), table::toTableOrder),
+                        request);
+            case null -> readSource(getViewSource(request), request);
         };
-        return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of(), codec);
     }
 
     static List<Expression> listKeyColumns(TableDefinition table) {
@@ -151,13 +148,27 @@ public final class ShardReader {
         return ReadPage.END;
     }
 
-    private long readRows(ViewSource source, ReadRequest request, PageBuilder page) {
-        RowTable table = source.table();
-        Batch rows = new Batch(table.getLayout().getWidth());
-        if (request.position() == ReadRequest.START && tryLookUp(source, request, rows)) {
-            addStoredRows(source, rows, page);
-            return ReadPage.END;
+    /** {@code filler} adds rows to the page and returns the next position. */
+    private ReadPage buildPage(ReadRequest request, long scanRowCount, ToLongFunction<PageBuilder> filler) {
+        try (PageBuilder page = new PageBuilder(request, scanRowCount, store.getPool())) {
+            long nextPosition = filler.applyAsLong(page);
+            return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of(), codec);
         }
+    }
+
+    private ReadPage readSource(ViewSource source, ReadRequest request) {
+        Batch rows = new Batch(source.table().getLayout().getWidth());
+        if (request.position() == ReadRequest.START && tryLookUp(source, request, rows)) {
+            return buildPage(request, rows.getRowCount(), page -> {
+                addStoredRows(source, rows, page);
+                return ReadPage.END;
+            });
+        }
+        return buildPage(request, source.table().getRowCount(), page -> scanRows(source, request, rows, page));
+    }
+
+    private long scanRows(ViewSource source, ReadRequest request, Batch rows, PageBuilder page) {
+        RowTable table = source.table();
         RowSnapshot snapshot = snapshots.openSnapshot(table, request.timestamp());
         long position = request.position();
         boolean isCaughtUp = snapshot.catchUp();

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.state.RowTable;
 import java.util.Arrays;
@@ -149,10 +150,31 @@ final class KeyedChangeApplier {
     }
 
     private void applyBroadcast(PreparedGroup group, ApplyContext context) {
-        for (int row = rows.getNextRow(0); row != RowTable.ABSENT; row = rows.getNextRow(row + 1)) {
+        int[] chunkRows = new int[TableDelta.MAX_ROW_COUNT];
+        Batch chunk = new Batch(width);
+        try (RowSelector selector = Objects.requireNonNull(group.rule()).createSelector(rows.getRowCount())) {
+            for (int row = rows.getNextRow(0); row != RowTable.ABSENT; ) {
+                int count = 0;
+                for (; row != RowTable.ABSENT && count < chunkRows.length; row = rows.getNextRow(row + 1)) {
+                    chunkRows[count++] = row;
+                }
+                chunk.clear();
+                rows.readRows(chunkRows, count, chunk);
+                selector.selectRows(table.toTableOrder(chunk));
+                applyToSelection(group, selector.getMatches(), chunkRows, context);
+                if (group.kind() == ChangeKind.UPDATE_WHERE) {
+                    applyToSelection(group, selector.getErrors(), chunkRows, context);
+                }
+            }
+        }
+    }
+
+    private void applyToSelection(PreparedGroup group, Batch selection, int[] chunkRows, ApplyContext context) {
+        for (int index = 0; index < selection.getRowCount(); index++) {
+            int row = chunkRows[(int) selection.getWeight(index)];
             if (group.kind() == ChangeKind.UPDATE_WHERE) {
                 updateByRule(group, row);
-            } else if (Objects.requireNonNull(group.rule()).matches(loadRuleRow(row))) {
+            } else {
                 writer.deleteRow(row);
             }
             writer.flushIfFull(context);

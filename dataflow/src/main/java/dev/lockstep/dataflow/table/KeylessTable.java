@@ -30,6 +30,7 @@ public final class KeylessTable extends BaseTable {
     private final ColumnCodec codec = new ColumnCodec();
     private final ByteWriter chunkWriter = new ByteWriter();
     private final Batch deltaRows;
+    private final Batch loadedRows;
     private final TableDelta delta;
     private long deltaSequence;
 
@@ -57,6 +58,7 @@ public final class KeylessTable extends BaseTable {
                         isTimestamp(definition.columns().get(column).type().kind()))
                 .toArray();
         deltaRows = new Batch(definition.columns().size(), TableDelta.MAX_ROW_COUNT);
+        loadedRows = new Batch(definition.columns().size());
         delta = new TableDelta(definition.id(), deltaRows, _ -> deltaSequence);
     }
 
@@ -163,8 +165,11 @@ public final class KeylessTable extends BaseTable {
                 Math.min(unscheduledChunks.toSequence(), log.getMissingChunks().fromSequence()));
         while (queue.hasDueEntry(cutoff)) {
             long sequence = queue.removeFirst();
-            Batch kept =
-                    editChunk(sequence, deleteIf(row -> Words.isInline(row[column]) && row[column] <= cutoff), context);
+            Batch kept = editChunk(
+                    sequence,
+                    loadChunk(sequence),
+                    deleteIf(row -> Words.isInline(row[column]) && row[column] <= cutoff),
+                    context);
             if (!kept.isEmpty()) {
                 queue.add(findEarliestTime(kept, column), sequence);
             }
@@ -196,15 +201,23 @@ public final class KeylessTable extends BaseTable {
         RowEditor editor = group.shape().getKind() == ChangeKind.DELETE_WHERE
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
-        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
-            editChunk(sequence, editor, context);
+        try (RowSelector selector = rule.createSelector(getRowCount())) {
+            for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+                if (selector.selectRows(loadChunk(sequence))) {
+                    editChunk(sequence, loadedRows, editor, context);
+                }
+            }
         }
     }
 
+    private Batch loadChunk(long sequence) {
+        loadedRows.clear();
+        readChunk(sequence, store.getTimestamp(), loadedRows);
+        return loadedRows;
+    }
+
     /** Rewrites a chunk if the editor changes any of its rows, and returns its new rows. */
-    private Batch editChunk(long sequence, RowEditor editor, ApplyContext context) {
-        Batch oldRows = new Batch(deltaRows.getColumnCount());
-        readChunk(sequence, context.timestamp(), oldRows);
+    private Batch editChunk(long sequence, Batch oldRows, RowEditor editor, ApplyContext context) {
         Batch newRows = new Batch(oldRows.getColumnCount(), oldRows.getRowCount());
         Batch changes = new Batch(oldRows.getColumnCount());
         boolean hasUpdate = false;

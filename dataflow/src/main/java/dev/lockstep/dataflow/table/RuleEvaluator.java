@@ -18,6 +18,8 @@ import java.util.List;
  */
 final class RuleEvaluator {
     private final TableDefinition table;
+    private final ValuePool pool;
+    private final Expression boundPredicate;
     private final Evaluator predicate;
     private final int[] columns;
     private final Evaluator[] values;
@@ -26,12 +28,19 @@ final class RuleEvaluator {
     RuleEvaluator(RowRule rule, TableDefinition table, ValuePool pool, long timestamp) {
         List<RowRule.Assignment> assignments = rule.assignments();
         this.table = table;
-        this.predicate = createEvaluator(rule.predicate(), pool, timestamp);
+        this.pool = pool;
+        this.boundPredicate = Expressions.bindNow(rule.predicate(), timestamp);
+        this.predicate = Evaluator.create(boundPredicate, pool);
         this.columns =
                 assignments.stream().mapToInt(RowRule.Assignment::columnIndex).toArray();
         this.values = new Evaluator[columns.length];
         this.results = new long[columns.length];
         Arrays.setAll(values, index -> createEvaluator(assignments.get(index).value(), pool, timestamp));
+    }
+
+    /** Returns a selector of the rows that the rule may change, among {@code rowCount} that are scanned. */
+    RowSelector createSelector(long rowCount) {
+        return new RowSelector(boundPredicate, rowCount, pool);
     }
 
     boolean matches(long[] row) {

@@ -13,6 +13,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import java.math.BigDecimal;
@@ -86,6 +88,24 @@ class TableSemanticsTest {
         commitStep(1);
 
         assertThat(cluster.scan(table)).containsExactly(List.of(1L, ErrorCode.NOT_NULL_VIOLATION));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deletesAndReadsByPredicateInATableThatIsLargeEnoughForGeneratedCode(boolean isKeyed) {
+        createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, true), isKeyed);
+        for (long id = 0; id < 180_000; id++) {
+            insert(id, id % 1000);
+            if (id % 60_000 == 59_999) {
+                commitStep(id);
+            }
+        }
+        Expression value = new Expression.ColumnReference(1, DataType.BIGINT);
+        Expression isSmall = Calls.bind(ScalarFunction.LESS, value, new Expression.Literal(2L, DataType.BIGINT));
+        builder.addChange(ChangeShape.forDeleteWhere(table, Expressions.not(isSmall)));
+        commitStep(180_000);
+
+        assertThat(cluster.scan(table)).hasSize(360).isEqualTo(cluster.read(table, 179_999, isSmall, () -> {}));
     }
 
     @ParameterizedTest
