@@ -23,6 +23,7 @@ final class HashIndex {
     private static final int DEPTH_BITS = 5;
 
     private final Allocator allocator;
+    private final ReadAheadPolicy readAhead = new ReadAheadPolicy();
 
     /** By top hash bits: the partition's address, followed by its depth in the low bits. */
     private long[] directory = new long[1];
@@ -100,7 +101,7 @@ final class HashIndex {
             int slot = Math.min(getHomeSlot(hashes[index], getDepth(entry)), lastWindowSlot);
             addresses[index] = getAddress(entry) + (long) slot * Long.BYTES;
         }
-        if (isSpilled) {
+        if (isSpilled && readAhead.shouldReadAhead(buffers, count)) {
             startReads(hashes, addresses, count);
         }
         if (getSizeBytes() >= ProbeBuffers.MIN_PREFETCH_BYTES) {

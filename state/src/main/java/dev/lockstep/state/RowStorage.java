@@ -25,6 +25,7 @@ final class RowStorage {
     private final List<Region> regions = new ArrayList<>();
     private final IntArrayList freeRows = new IntArrayList();
     private final RowBits liveRows = new RowBits();
+    private final ReadAheadPolicy readAhead = new ReadAheadPolicy();
     private long[] baseAddresses;
     private int capacity = INITIAL_CAPACITY;
     private int rowLimit;
@@ -102,9 +103,6 @@ final class RowStorage {
      * negative id gets some valid address.
      */
     void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
-        if (isSpilled) {
-            startReads(rows, from, to);
-        }
         long[] addresses = buffers.addresses;
         for (int index = from; index < to; index++) {
             int row = rows[index];
@@ -112,6 +110,9 @@ final class RowStorage {
         }
         if (getSizeBytes() < ProbeBuffers.MIN_PREFETCH_BYTES) {
             return;
+        }
+        if (isSpilled && readAhead.shouldReadAhead(buffers, to - from)) {
+            startReads(rows, from, to);
         }
         buffers.prefetch(to - from, 0);
         if (CACHE_LINE_BYTES % rowBytes != 0) {
