@@ -69,6 +69,7 @@ public final class ComputeBenchmark {
                 "Running %d timestamps of %d transactions on %d threads%n",
                 steps.size(), options.transactionsPerTimestamp(), options.threadCount());
         steps.subList(0, warmUpStepCount).forEach(this::runStep);
+        log.println("Measuring after the warm-up");
         measureSteps(steps.subList(warmUpStepCount, steps.size()), checker);
 
         log.println("Comparing views with their queries");
