@@ -1,5 +1,8 @@
 package dev.lockstep.benchmarks.treasury;
 
+import dev.lockstep.benchmarks.workload.ExampleWorkload;
+import dev.lockstep.benchmarks.workload.NumberedRows;
+
 import dev.lockstep.benchmarks.workload.ExampleFiles;
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
@@ -12,7 +15,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The workload of examples/treasury. */
-public final class TreasuryWorkload implements Workload {
+public final class TreasuryWorkload extends ExampleWorkload {
     private static final double PEAK_RATE_AT_SCALE_1 = 300_000;
     private static final int RATE_CHANGES_PER_SECOND = 2;
 
@@ -27,21 +30,14 @@ public final class TreasuryWorkload implements Workload {
 
     /** Runs on the same data need disjoint transaction ids, because new accounts are numbered by them. */
     public TreasuryWorkload(double scaleFactor, long seed, long firstTransactionId) {
+        super("treasury");
         this.scaleFactor = scaleFactor;
         this.scale = TreasuryScale.of(scaleFactor);
         this.seed = seed;
         this.firstTransactionId = firstTransactionId;
     }
 
-    @Override
-    public String getSchemaSql() {
-        return ExampleFiles.readFile("treasury/schema.sql");
-    }
-
-    @Override
-    public String getViewsSql() {
-        return ExampleFiles.readFile("treasury/views.sql");
-    }
+    
 
     @Override
     public double getPeakRate() {
@@ -51,7 +47,8 @@ public final class TreasuryWorkload implements Workload {
     @Override
     public TransactionGenerator createLoadGenerator(
             Function<String, TableDefinition> tables, int partIndex, int partCount) {
-        return new TreasuryLoad(tables, scale, createRandom("load", partIndex), partIndex, partCount);
+        TreasuryLoad load = new TreasuryLoad(tables, scale, createRandom("load", partIndex));
+        return new NumberedRows(load.getRowCount(), partIndex, partCount, load::addRow);
     }
 
     @Override

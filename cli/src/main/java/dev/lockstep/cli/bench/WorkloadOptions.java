@@ -1,5 +1,8 @@
 package dev.lockstep.cli.bench;
 
+import dev.lockstep.benchmarks.auction.AuctionWorkload;
+import dev.lockstep.benchmarks.inventory.InventoryWorkload;
+
 import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
 import dev.lockstep.benchmarks.workload.Workload;
 import java.util.concurrent.ThreadLocalRandom;
@@ -8,7 +11,9 @@ import picocli.CommandLine.Option;
 /** The options that choose a benchmark's workload. */
 final class WorkloadOptions {
     enum Name {
-        TREASURY
+        TREASURY,
+        AUCTION,
+        INVENTORY
     }
 
     @Option(names = "--workload", description = "One of: ${COMPLETION-CANDIDATES}.")
@@ -25,6 +30,8 @@ final class WorkloadOptions {
         long firstTransactionId = isLoaded ? ThreadLocalRandom.current().nextLong(1, 1 << 20) << 32 : 0;
         return switch (name) {
             case TREASURY -> new TreasuryWorkload(scale, seed, firstTransactionId);
+            case AUCTION -> new AuctionWorkload(scale, seed);
+            case INVENTORY -> new InventoryWorkload(scale, seed + firstTransactionId);
         };
     }
 }

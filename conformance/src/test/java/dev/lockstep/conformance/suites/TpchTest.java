@@ -21,22 +21,18 @@ import org.junit.jupiter.api.Test;
 /** The 22 TPC-H queries as views that exist before the load, compared after the load, deletes and updates. */
 class TpchTest {
     private static final double SCALE = Double.parseDouble(System.getProperty("lockstep.tpch.scale", "0.01"));
-    private static final int QUERY_COUNT = 22;
     private static final int ROWS_PER_INSERT = 5000;
-    private static final Map<String, String> PRIMARY_KEYS =
-            Map.of("lineitem", "l_orderkey, l_linenumber", "partsupp", "ps_partkey, ps_suppkey");
 
     @Test
-    void agreesWithPostgres() throws IOException {
+    void agreesWithPostgres() {
         try (ViewComparison comparison = new ViewComparison(4)) {
-            TpchTable.getTables().forEach(table -> comparison.execute(formatDefinition(table)));
-            for (int number = 1; number <= QUERY_COUNT; number++) {
-                List<ParsedStatement> statements = SqlParser.parse(Resources.toString(
-                        Resources.getResource("io/trino/tpch/queries/q" + number + ".sql"), StandardCharsets.UTF_8));
+            TpchTable.getTables().forEach(table -> comparison.execute(TpchSql.formatDefinition(table)));
+            for (int number = 1; number <= TpchSql.QUERY_COUNT; number++) {
+                List<String> statements = TpchSql.readQuery(number);
                 statements
                         .subList(0, statements.size() - 1)
-                        .forEach(definition -> comparison.execute(definition.text()));
-                comparison.createView(statements.getLast().text());
+                        .forEach(comparison::execute);
+                comparison.createView(statements.getLast());
             }
             TpchTable.getTables().forEach(table -> loadTable(table, comparison));
             comparison
@@ -56,27 +52,8 @@ class TpchTest {
             comparison.compareAdHocQueries();
 
             assertThat(comparison.getMismatches()).isEmpty();
-            assertThat(comparison.getNonemptyQueryCount()).isEqualTo(QUERY_COUNT);
+            assertThat(comparison.getNonemptyQueryCount()).isEqualTo(TpchSql.QUERY_COUNT);
         }
-    }
-
-    private static String formatDefinition(TpchTable<?> table) {
-        String columns = table.getColumns().stream()
-                .map(column -> column.getColumnName() + " " + getTypeName(column) + " NOT NULL")
-                .collect(Collectors.joining(", "));
-        String primaryKey = PRIMARY_KEYS.getOrDefault(
-                table.getTableName(), table.getColumns().getFirst().getColumnName());
-        return "CREATE TABLE %s (%s, PRIMARY KEY (%s))".formatted(table.getTableName(), columns, primaryKey);
-    }
-
-    private static String getTypeName(TpchColumn<?> column) {
-        return switch (column.getType().getBase()) {
-            case IDENTIFIER -> "bigint";
-            case INTEGER -> "integer";
-            case DATE -> "date";
-            case DOUBLE -> "numeric(15,2)";
-            case VARCHAR -> "text";
-        };
     }
 
     private static <E extends TpchEntity> void loadTable(TpchTable<E> table, ViewComparison comparison) {

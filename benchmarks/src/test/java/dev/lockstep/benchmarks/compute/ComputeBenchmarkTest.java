@@ -1,0 +1,76 @@
+package dev.lockstep.benchmarks.compute;
+
+import dev.lockstep.benchmarks.auction.AuctionWorkload;
+import java.time.Duration;
+import dev.lockstep.benchmarks.workload.ExampleWorkload;
+import java.util.function.Function;
+import dev.lockstep.benchmarks.inventory.InventoryWorkload;
+import java.util.List;
+import java.io.PrintStream;
+import dev.lockstep.optimizer.relation.Rule;
+import java.util.Set;
+import dev.lockstep.sql.parser.SqlParser;
+import java.nio.charset.StandardCharsets;
+import dev.lockstep.core.TableDefinition;
+import org.junit.jupiter.api.Test;
+import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
+import dev.lockstep.benchmarks.workload.Workload;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.OutputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class ComputeBenchmarkTest {
+    private static final Workload TREASURY = new TreasuryWorkload(0.0002, 1);
+
+    static List<Workload> listWorkloads() {
+        return List.of(TREASURY, new AuctionWorkload(0.001, 1), new InventoryWorkload(0.002, 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWorkloads")
+    void allViewsEqualTheirQueries(Workload workload) {
+        ComputeReport report = runBenchmark(workload, Set.of());
+
+        assertThat(report.failures()).isEmpty();
+        assertThat(report.figures()).containsEntry("checked_views", SqlParser.parse(workload.getViewsSql()).size());
+    }
+
+    @ParameterizedTest
+    @EnumSource(Rule.class)
+    void resultsDoNotDependOnAnOptimizerRule(Rule rule) {
+        assertThat(runBenchmark(TREASURY, Set.of(rule)).failures()).isEmpty();
+    }
+
+    @Test
+    void reportsABrokenInvariant() {
+        Workload withoutLoad = new ExampleWorkload("inventory") {
+            private final Workload inventory = new InventoryWorkload(0.002, 1);
+
+            @Override
+            public double getPeakRate() {
+                return inventory.getPeakRate();
+            }
+
+            @Override
+            public TransactionGenerator createLoadGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount) {
+                return (_, _) -> false;
+            }
+
+            @Override
+            public TransactionGenerator createTrafficGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
+                return inventory.createTrafficGenerator(tables, partIndex, partCount, rate);
+            }
+        };
+
+        assertThat(runBenchmark(withoutLoad, Set.of()).failures()).containsExactly("invariant_stock_mismatch changed");
+    }
+
+    private static ComputeReport runBenchmark(Workload workload, Set<Rule> disabledRules) {
+        ComputeOptions options = new ComputeOptions(2, 500, 1000, 5000, Duration.ofHours(1), disabledRules, true);
+        return ComputeBenchmark.run(workload, options, new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+    }
+}
