@@ -1,16 +1,15 @@
 package dev.lockstep.benchmarks.auction;
 
-import dev.lockstep.change.ChangeShape;
 import dev.lockstep.benchmarks.workload.ExampleWorkload;
-import java.util.function.Function;
-import java.util.SplittableRandom;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.benchmarks.workload.TextDomain;
-import dev.lockstep.core.TextWords;
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
-
+import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -42,12 +41,14 @@ public final class AuctionWorkload extends ExampleWorkload {
     }
 
     @Override
-    public TransactionGenerator createLoadGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount) {
+    public TransactionGenerator createLoadGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount) {
         return (_, _) -> false;
     }
 
     @Override
-    public TransactionGenerator createTrafficGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
+    public TransactionGenerator createTrafficGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
         return new Events(tables, new SplittableRandom(seed + partIndex), partIndex, partCount);
     }
 
@@ -78,14 +79,29 @@ public final class AuctionWorkload extends ExampleWorkload {
             ValuePool pool = buffer.getPool();
             if (position == 0) {
                 long personId = toId(personCount++);
-                buffer.addChange(personInsert, personId, TextWords.fromString("Person " + personId, pool), STATES.drawWord(random, pool), nowMicros);
+                buffer.addChange(
+                        personInsert,
+                        personId,
+                        TextWords.fromString("Person " + personId, pool),
+                        STATES.drawWord(random, pool),
+                        nowMicros);
             } else if (position <= AUCTIONS_PER_PERSON) {
-                buffer.addChange(auctionInsert, toId(auctionCount++), drawRecentId(personCount, ACTIVE_PERSON_COUNT),
-                        random.nextInt(10, 15), nowMicros, nowMicros + random.nextLong(AUCTION_DURATION_MICROS));
+                buffer.addChange(
+                        auctionInsert,
+                        toId(auctionCount++),
+                        drawRecentId(personCount, ACTIVE_PERSON_COUNT),
+                        random.nextInt(10, 15),
+                        nowMicros,
+                        nowMicros + random.nextLong(AUCTION_DURATION_MICROS));
             } else {
                 long hotAuctionId = toId((auctionCount - 1) / OPEN_AUCTION_COUNT * OPEN_AUCTION_COUNT);
-                buffer.addChange(bidInsert, random.nextBoolean() ? hotAuctionId : drawRecentId(auctionCount, OPEN_AUCTION_COUNT),
-                        drawRecentId(personCount, ACTIVE_PERSON_COUNT), Math.round(Math.pow(10, random.nextDouble(2, 8))), CHANNELS.drawWord(random, pool), nowMicros);
+                buffer.addChange(
+                        bidInsert,
+                        random.nextBoolean() ? hotAuctionId : drawRecentId(auctionCount, OPEN_AUCTION_COUNT),
+                        drawRecentId(personCount, ACTIVE_PERSON_COUNT),
+                        Math.round(Math.pow(10, random.nextDouble(2, 8))),
+                        CHANNELS.drawWord(random, pool),
+                        nowMicros);
             }
             return true;
         }

@@ -56,7 +56,7 @@ public final class ComputeBenchmark {
     private ComputeReport runPhases(Workload workload) {
         Catalog catalog = createCatalog(workload);
         backend.runStep(1, List.of(), catalog);
-        OutputChecker checker = new OutputChecker(catalog);
+        OutputChecker checker = new OutputChecker(catalog, backend.openSession());
         backend.setOutputListener(checker::acceptOutputs);
         InputGenerator input = new InputGenerator(workload, catalog, options);
         loadData(input);
@@ -74,9 +74,7 @@ public final class ComputeBenchmark {
 
         log.println("Comparing views with their queries");
         figures.put(
-                "checked_views",
-                checker.compareWithQueries(
-                        backend.openSession(), workload.getPrincipalViewNames(), options.checkDuration()));
+                "checked_views", checker.compareWithQueries(workload.getPrincipalViewNames(), options.checkDuration()));
         return new ComputeReport(figures, checker.getFailures());
     }
 

@@ -26,15 +26,21 @@ final class OutputChecker {
     private static final String INVARIANT_PREFIX = "invariant_";
 
     private final Catalog catalog;
+    private final SqlSession session;
     private final long[] checksums;
     private final BitSet invariantViewIds = new BitSet();
     private final Set<String> failures = new LinkedHashSet<>();
     private long rowCount;
     private long sizeBytes;
 
-    OutputChecker(Catalog catalog) {
+    /** Starts from each view's first snapshot, in which a global aggregate already has a row. */
+    OutputChecker(Catalog catalog, SqlSession session) {
         this.catalog = catalog;
+        this.session = session;
         this.checksums = new long[catalog.getNextId()];
+        catalog.getMaterializedViews()
+                .forEach(view -> session.executeScript(
+                        "SELECT * FROM " + view.name(), rows -> checksums[view.id()] = computeChecksum(rows.cursor())));
     }
 
     void acceptOutputs(List<StepOutput> outputs) {
@@ -65,7 +71,7 @@ final class OutputChecker {
     }
 
     /** Checks the principal views, then others in random order until {@code duration} has passed. Returns their number. */
-    int compareWithQueries(SqlSession session, List<String> principalNames, Duration duration) {
+    int compareWithQueries(List<String> principalNames, Duration duration) {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         List<CatalogView> views = new ArrayList<>(catalog.getMaterializedViews());
         Collections.shuffle(views, new Random());

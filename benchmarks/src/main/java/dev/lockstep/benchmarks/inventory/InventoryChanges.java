@@ -1,16 +1,15 @@
 package dev.lockstep.benchmarks.inventory;
 
-import java.util.ArrayDeque;
+import dev.lockstep.benchmarks.workload.TextDomain;
+import dev.lockstep.benchmarks.workload.TransactionBuffer;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TextWords;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Function;
 import java.util.List;
 import java.util.SplittableRandom;
-import dev.lockstep.core.TableDefinition;
-import dev.lockstep.benchmarks.workload.TextDomain;
-import dev.lockstep.core.TextWords;
-import dev.lockstep.benchmarks.workload.TransactionBuffer;
-
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Generates the rows and transactions of the inventory workload for one producer. */
@@ -53,26 +52,50 @@ final class InventoryChanges {
     /** Adds a product and its stock, and the warehouse with the same number if there is one. */
     void addProduct(TransactionBuffer buffer, long product) {
         if (product < WAREHOUSE_COUNT) {
-            buffer.addChange(warehouseInsert, formatKey("warehouse-", product, buffer), REGIONS.drawWord(random, buffer.getPool()));
+            buffer.addChange(
+                    warehouseInsert,
+                    formatKey("warehouse-", product, buffer),
+                    REGIONS.drawWord(random, buffer.getPool()));
         }
-        buffer.addChange(productInsert, formatKey("product-", product, buffer), formatKey("category-", product % CATEGORY_COUNT, buffer), random.nextInt(MAX_PRICE_CENTS));
+        buffer.addChange(
+                productInsert,
+                formatKey("product-", product, buffer),
+                formatKey("category-", product % CATEGORY_COUNT, buffer),
+                random.nextInt(MAX_PRICE_CENTS));
         for (int offset = 0; offset < WAREHOUSES_PER_PRODUCT; offset++) {
             int received = random.nextInt(1000);
-            buffer.addChange(stockInsert, formatKey("product-", product, buffer), formatKey("warehouse-", (product + offset) % WAREHOUSE_COUNT, buffer), received, received);
+            buffer.addChange(
+                    stockInsert,
+                    formatKey("product-", product, buffer),
+                    formatKey("warehouse-", (product + offset) % WAREHOUSE_COUNT, buffer),
+                    received,
+                    received);
         }
     }
 
     /** Changes a price once in 1,000 calls. Otherwise adds a reservation, and releases the oldest beyond {@code openLimit}. */
     void addTransaction(TransactionBuffer buffer, int openLimit, long nowMicros) {
         if (random.nextInt(1000) == 0) {
-            buffer.addChange(priceUpdate, formatKey("product-", random.nextInt(productCount), buffer), random.nextInt(MAX_PRICE_CENTS));
+            buffer.addChange(
+                    priceUpdate,
+                    formatKey("product-", random.nextInt(productCount), buffer),
+                    random.nextInt(MAX_PRICE_CENTS));
             return;
         }
         long hotProduct = nowMicros / HOT_PRODUCT_PERIOD_MICROS * 7919 % productCount;
         long product = random.nextInt(10) < 3 ? hotProduct : random.nextInt(productCount);
-        Reservation added = new Reservation(random.nextLong(Long.MAX_VALUE), product, (product + random.nextInt(WAREHOUSES_PER_PRODUCT)) % WAREHOUSE_COUNT, random.nextInt(1, 5));
-        buffer.addChange(reservationInsert, formatKey("r-", added.id(), buffer), formatKey("shopper-", random.nextInt(productCount), buffer),
-                formatKey("product-", product, buffer), formatKey("warehouse-", added.warehouse(), buffer), added.quantity());
+        Reservation added = new Reservation(
+                random.nextLong(Long.MAX_VALUE),
+                product,
+                (product + random.nextInt(WAREHOUSES_PER_PRODUCT)) % WAREHOUSE_COUNT,
+                random.nextInt(1, 5));
+        buffer.addChange(
+                reservationInsert,
+                formatKey("r-", added.id(), buffer),
+                formatKey("shopper-", random.nextInt(productCount), buffer),
+                formatKey("product-", product, buffer),
+                formatKey("warehouse-", added.warehouse(), buffer),
+                added.quantity());
         addStock(buffer, added, -added.quantity());
         openReservations.addLast(added);
         if (openReservations.size() > openLimit) {
@@ -83,7 +106,11 @@ final class InventoryChanges {
     }
 
     private void addStock(TransactionBuffer buffer, Reservation reservation, int quantity) {
-        buffer.addChange(stockUpdate, formatKey("product-", reservation.product(), buffer), formatKey("warehouse-", reservation.warehouse(), buffer), quantity);
+        buffer.addChange(
+                stockUpdate,
+                formatKey("product-", reservation.product(), buffer),
+                formatKey("warehouse-", reservation.warehouse(), buffer),
+                quantity);
     }
 
     private static long formatKey(String prefix, long number, TransactionBuffer buffer) {

@@ -1,10 +1,10 @@
 package dev.lockstep.benchmarks.inventory;
 
 import dev.lockstep.benchmarks.workload.ExampleWorkload;
-import java.util.function.Function;
 import dev.lockstep.benchmarks.workload.NumberedRows;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.core.TableDefinition;
+import java.util.function.Function;
 
 /**
  * The workload of examples/inventory: text keys, as many deletes as inserts, and a hot key that moves. Scale 1 has a
@@ -31,12 +31,18 @@ public final class InventoryWorkload extends ExampleWorkload {
     }
 
     @Override
-    public TransactionGenerator createLoadGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount) {
-        return new NumberedRows(productCount, partIndex, partCount, new InventoryChanges(tables, productCount, ~seed + partIndex)::addProduct);
+    public TransactionGenerator createLoadGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount) {
+        return new NumberedRows(
+                productCount,
+                partIndex,
+                partCount,
+                new InventoryChanges(tables, productCount, ~seed + partIndex)::addProduct);
     }
 
     @Override
-    public TransactionGenerator createTrafficGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
+    public TransactionGenerator createTrafficGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
         InventoryChanges changes = new InventoryChanges(tables, productCount, seed + partIndex);
         return (buffer, nowMicros) -> {
             changes.addTransaction(buffer, productCount / 5 / partCount, nowMicros);

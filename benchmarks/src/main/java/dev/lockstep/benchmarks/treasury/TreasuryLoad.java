@@ -1,7 +1,6 @@
 package dev.lockstep.benchmarks.treasury;
 
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
-import dev.lockstep.benchmarks.workload.TransactionGenerator;
 import dev.lockstep.core.TableDefinition;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -12,22 +11,18 @@ final class TreasuryLoad {
     private final TreasuryScale scale;
     private final RandomGenerator random;
     private final TreasuryRows rows;
-    
+
     private final long firstBranchIndex = TreasuryRows.CURRENCIES.getSize();
     private final long firstCounterpartyIndex;
     private final long firstCustomerIndex;
     private final long firstAccountIndex;
-    
 
-    TreasuryLoad(
-            Function<String, TableDefinition> tables,
-            TreasuryScale scale,
-            RandomGenerator random) {
+    TreasuryLoad(Function<String, TableDefinition> tables, TreasuryScale scale, RandomGenerator random) {
         this.scale = scale;
         this.random = random;
-        
+
         rows = new TreasuryRows(tables, scale, random);
-        
+
         firstCounterpartyIndex = firstBranchIndex + scale.branchCount();
         firstCustomerIndex = firstCounterpartyIndex + scale.counterpartyCount();
         firstAccountIndex = firstCustomerIndex + scale.customerCount();

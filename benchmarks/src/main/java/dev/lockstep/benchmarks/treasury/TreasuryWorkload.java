@@ -2,11 +2,8 @@ package dev.lockstep.benchmarks.treasury;
 
 import dev.lockstep.benchmarks.workload.ExampleWorkload;
 import dev.lockstep.benchmarks.workload.NumberedRows;
-
-import dev.lockstep.benchmarks.workload.ExampleFiles;
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
-import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.TableDefinition;
 import java.util.List;
@@ -36,8 +33,6 @@ public final class TreasuryWorkload extends ExampleWorkload {
         this.seed = seed;
         this.firstTransactionId = firstTransactionId;
     }
-
-    
 
     @Override
     public double getPeakRate() {

@@ -1,6 +1,11 @@
 package dev.lockstep.benchmarks.workload;
 
-/** A workload whose schema.sql and views.sql are in a directory under examples/. */
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+
+/** A workload whose schema.sql and views.sql are in a directory under examples/, which the build packages. */
 public abstract class ExampleWorkload implements Workload {
     private final String directoryName;
 
@@ -10,11 +15,20 @@ public abstract class ExampleWorkload implements Workload {
 
     @Override
     public final String getSchemaSql() {
-        return ExampleFiles.readFile(directoryName + "/schema.sql");
+        return readFile("schema.sql");
     }
 
     @Override
     public final String getViewsSql() {
-        return ExampleFiles.readFile(directoryName + "/views.sql");
+        return readFile("views.sql");
+    }
+
+    private String readFile(String fileName) {
+        try {
+            return Resources.toString(
+                    Resources.getResource("examples/" + directoryName + "/" + fileName), StandardCharsets.UTF_8);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 }

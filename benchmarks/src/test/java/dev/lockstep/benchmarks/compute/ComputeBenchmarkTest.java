@@ -1,24 +1,24 @@
 package dev.lockstep.benchmarks.compute;
 
-import dev.lockstep.benchmarks.auction.AuctionWorkload;
-import java.time.Duration;
-import dev.lockstep.benchmarks.workload.ExampleWorkload;
-import java.util.function.Function;
-import dev.lockstep.benchmarks.inventory.InventoryWorkload;
-import java.util.List;
-import java.io.PrintStream;
-import dev.lockstep.optimizer.relation.Rule;
-import java.util.Set;
-import dev.lockstep.sql.parser.SqlParser;
-import java.nio.charset.StandardCharsets;
-import dev.lockstep.core.TableDefinition;
-import org.junit.jupiter.api.Test;
-import dev.lockstep.benchmarks.workload.TransactionGenerator;
-import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
-import dev.lockstep.benchmarks.workload.Workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.benchmarks.auction.AuctionWorkload;
+import dev.lockstep.benchmarks.inventory.InventoryWorkload;
+import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
+import dev.lockstep.benchmarks.workload.ExampleWorkload;
+import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.optimizer.relation.Rule;
+import dev.lockstep.sql.parser.SqlParser;
 import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,7 +36,9 @@ final class ComputeBenchmarkTest {
         ComputeReport report = runBenchmark(workload, Set.of());
 
         assertThat(report.failures()).isEmpty();
-        assertThat(report.figures()).containsEntry("checked_views", SqlParser.parse(workload.getViewsSql()).size());
+        assertThat(report.figures())
+                .containsEntry(
+                        "checked_views", SqlParser.parse(workload.getViewsSql()).size());
     }
 
     @ParameterizedTest
@@ -56,12 +58,14 @@ final class ComputeBenchmarkTest {
             }
 
             @Override
-            public TransactionGenerator createLoadGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount) {
+            public TransactionGenerator createLoadGenerator(
+                    Function<String, TableDefinition> tables, int partIndex, int partCount) {
                 return (_, _) -> false;
             }
 
             @Override
-            public TransactionGenerator createTrafficGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
+            public TransactionGenerator createTrafficGenerator(
+                    Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
                 return inventory.createTrafficGenerator(tables, partIndex, partCount, rate);
             }
         };
@@ -71,6 +75,7 @@ final class ComputeBenchmarkTest {
 
     private static ComputeReport runBenchmark(Workload workload, Set<Rule> disabledRules) {
         ComputeOptions options = new ComputeOptions(2, 500, 1000, 5000, Duration.ofHours(1), disabledRules, true);
-        return ComputeBenchmark.run(workload, options, new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+        return ComputeBenchmark.run(
+                workload, options, new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
     }
 }

@@ -2,7 +2,6 @@ package dev.lockstep.cli.bench;
 
 import dev.lockstep.benchmarks.auction.AuctionWorkload;
 import dev.lockstep.benchmarks.inventory.InventoryWorkload;
-
 import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
 import dev.lockstep.benchmarks.workload.Workload;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,17 +1,16 @@
 package dev.lockstep.conformance.suites;
 
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
+import com.google.common.io.Resources;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-
-import com.google.common.io.Resources;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The tables and queries of TPC-H as SQL text. */
 final class TpchSql {
@@ -25,7 +24,8 @@ final class TpchSql {
     /** Returns the definitions that a query needs, and then the query. */
     static List<String> readQuery(int number) {
         try {
-            String text = Resources.toString(Resources.getResource("io/trino/tpch/queries/q" + number + ".sql"), StandardCharsets.UTF_8);
+            String text = Resources.toString(
+                    Resources.getResource("io/trino/tpch/queries/q" + number + ".sql"), StandardCharsets.UTF_8);
             return SqlParser.parse(text).stream().map(ParsedStatement::text).toList();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -3,19 +3,12 @@ package dev.lockstep.conformance.suites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import com.google.common.io.Resources;
 import dev.lockstep.conformance.database.ViewComparison;
-import dev.lockstep.sql.parser.ParsedStatement;
-import dev.lockstep.sql.parser.SqlParser;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** The 22 TPC-H queries as views that exist before the load, compared after the load, deletes and updates. */
@@ -29,9 +22,7 @@ class TpchTest {
             TpchTable.getTables().forEach(table -> comparison.execute(TpchSql.formatDefinition(table)));
             for (int number = 1; number <= TpchSql.QUERY_COUNT; number++) {
                 List<String> statements = TpchSql.readQuery(number);
-                statements
-                        .subList(0, statements.size() - 1)
-                        .forEach(comparison::execute);
+                statements.subList(0, statements.size() - 1).forEach(comparison::execute);
                 comparison.createView(statements.getLast());
             }
             TpchTable.getTables().forEach(table -> loadTable(table, comparison));

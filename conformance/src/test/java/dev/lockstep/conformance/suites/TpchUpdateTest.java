@@ -1,12 +1,13 @@
 package dev.lockstep.conformance.suites;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.lockstep.benchmarks.compute.ComputeBenchmark;
 import dev.lockstep.benchmarks.compute.ComputeOptions;
 import dev.lockstep.benchmarks.compute.ComputeReport;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Runs TPC-H under updates in the compute-only benchmark. With a larger scale, its output is the measurement. */
 class TpchUpdateTest {
@@ -16,8 +17,14 @@ class TpchUpdateTest {
     @Test
     void viewsEqualTheirQueriesAfterUpdates() {
         long orderCount = (long) (SCALE * ORDER_COUNT_AT_SCALE_1);
-        ComputeOptions options = new ComputeOptions(Integer.getInteger("lockstep.tpch.threads", 1), 1000, orderCount / 3, orderCount / 2,
-                Duration.ofHours(1), Set.of(), Boolean.getBoolean("lockstep.tpch.profile"));
+        ComputeOptions options = new ComputeOptions(
+                Integer.getInteger("lockstep.tpch.threads", 1),
+                1000,
+                orderCount / 6,
+                orderCount / 3,
+                Duration.ofHours(1),
+                Set.of(),
+                Boolean.getBoolean("lockstep.tpch.profile"));
 
         ComputeReport report = ComputeBenchmark.run(new TpchWorkload(SCALE), options, System.out);
 

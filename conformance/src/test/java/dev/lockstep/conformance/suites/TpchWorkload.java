@@ -1,29 +1,29 @@
 package dev.lockstep.conformance.suites;
 
-import dev.lockstep.change.ChangeShape;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.Iterator;
-import java.util.List;
-import dev.lockstep.core.TableDefinition;
-import dev.lockstep.core.TextWords;
-import dev.lockstep.benchmarks.workload.TransactionBuffer;
-import dev.lockstep.benchmarks.workload.TransactionGenerator;
-import dev.lockstep.core.ValuePool;
-import dev.lockstep.benchmarks.workload.Workload;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import dev.lockstep.benchmarks.workload.TransactionBuffer;
+import dev.lockstep.benchmarks.workload.TransactionGenerator;
+import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.core.ValuePool;
 import io.trino.tpch.LineItem;
 import io.trino.tpch.Order;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * The 22 TPC-H queries as views under updates. Each transaction deletes one order with its line items and inserts them
- * again under another key, so the traffic ends after one pass over the orders.
+ * The 22 TPC-H queries as views under updates. Each transaction deletes an order of the first half with its
+ * line items, and inserts a copy of one of the second half under an unused key.
  */
 final class TpchWorkload implements Workload {
     /** The generator uses only the first 8 of every 32 order keys. */
@@ -37,7 +37,9 @@ final class TpchWorkload implements Workload {
 
     @Override
     public String getSchemaSql() {
-        return TpchTable.getTables().stream().map(table -> TpchSql.formatDefinition(table) + ";").collect(Collectors.joining());
+        return TpchTable.getTables().stream()
+                .map(table -> TpchSql.formatDefinition(table) + ";")
+                .collect(Collectors.joining());
     }
 
     @Override
@@ -45,7 +47,9 @@ final class TpchWorkload implements Workload {
         StringBuilder script = new StringBuilder();
         for (int number = 1; number <= TpchSql.QUERY_COUNT; number++) {
             List<String> statements = TpchSql.readQuery(number);
-            statements.subList(0, statements.size() - 1).forEach(definition -> script.append(definition).append(";\n"));
+            statements
+                    .subList(0, statements.size() - 1)
+                    .forEach(definition -> script.append(definition).append(";\n"));
             script.append("CREATE MATERIALIZED VIEW q%d AS %s;\n".formatted(number, statements.getLast()));
         }
         return script.toString();
@@ -57,9 +61,11 @@ final class TpchWorkload implements Workload {
     }
 
     @Override
-    public TransactionGenerator createLoadGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount) {
+    public TransactionGenerator createLoadGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount) {
         Iterator<Consumer<TransactionBuffer>> inserts = Iterators.concat(TpchTable.getTables().reversed().stream()
-                .map(table -> iterateInserts(table, tables.apply(table.getTableName()), partIndex, partCount)).iterator());
+                .map(table -> iterateInserts(table, tables.apply(table.getTableName()), partIndex, partCount))
+                .iterator());
         return (buffer, _) -> {
             boolean hasRows = inserts.hasNext();
             Iterators.limit(inserts, 1000).forEachRemaining(insert -> insert.accept(buffer));
@@ -67,37 +73,58 @@ final class TpchWorkload implements Workload {
         };
     }
 
-    private <E extends TpchEntity> Iterator<Consumer<TransactionBuffer>> iterateInserts(TpchTable<E> table, TableDefinition definition, int partIndex, int partCount) {
+    private <E extends TpchEntity> Iterator<Consumer<TransactionBuffer>> iterateInserts(
+            TpchTable<E> table, TableDefinition definition, int partIndex, int partCount) {
         ChangeShape shape = ChangeShape.forInsert(definition);
-        return Iterators.transform(table.createGenerator(scale, partIndex + 1, partCount).iterator(),
+        return Iterators.transform(
+                table.createGenerator(scale, partIndex + 1, partCount).iterator(),
                 entity -> buffer -> buffer.addChange(shape, toWords(table, entity, buffer)));
     }
 
     @Override
-    public TransactionGenerator createTrafficGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
-        Iterator<Order> orders = TpchTable.ORDERS.createGenerator(scale, partIndex + 1, partCount).iterator();
-        PeekingIterator<LineItem> items = Iterators.peekingIterator(TpchTable.LINE_ITEM.createGenerator(scale, partIndex + 1, partCount).iterator());
+    public TransactionGenerator createTrafficGenerator(
+            Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
+        Orders deleted = new Orders(scale, 2 * partIndex + 1, 2 * partCount);
+        Orders copied = new Orders(scale, 2 * partIndex + 2, 2 * partCount);
         return (buffer, _) -> {
-            Order order = orders.next();
-            moveRow(tables.apply("orders"), TpchTable.ORDERS, order, buffer);
-            while (items.hasNext() && items.peek().getOrderKey() == order.getOrderKey()) {
-                moveRow(tables.apply("lineitem"), TpchTable.LINE_ITEM, items.next(), buffer);
-            }
+            deleted.visitNextOrder(
+                    buffer,
+                    (name, words) -> buffer.addChange(
+                            ChangeShape.forDelete(tables.apply(name)),
+                            tables.apply(name).primaryKey().stream()
+                                    .mapToLong(column -> words[column])
+                                    .toArray()));
+            copied.visitNextOrder(buffer, (name, words) -> {
+                words[0] += NEW_KEY_OFFSET;
+                buffer.addChange(ChangeShape.forInsert(tables.apply(name)), words);
+            });
             return true;
         };
     }
 
-    /** Replaces a row whose first column is the order key. */
-    private static <E extends TpchEntity> void moveRow(TableDefinition definition, TpchTable<E> table, E entity, TransactionBuffer buffer) {
-        long[] oldWords = toWords(table, entity, buffer);
-        buffer.addChange(ChangeShape.forDelete(definition), definition.primaryKey().stream().mapToLong(column -> oldWords[column]).toArray());
-        long[] newWords = toWords(table, entity, buffer);
-        newWords[0] += NEW_KEY_OFFSET;
-        buffer.addChange(ChangeShape.forInsert(definition), newWords);
+    /** One part of the orders, each with its line items. The order key is the first column of both tables. */
+    private record Orders(Iterator<Order> orders, PeekingIterator<LineItem> items) {
+        Orders(double scale, int part, int partCount) {
+            this(
+                    TpchTable.ORDERS.createGenerator(scale, part, partCount).iterator(),
+                    Iterators.peekingIterator(TpchTable.LINE_ITEM
+                            .createGenerator(scale, part, partCount)
+                            .iterator()));
+        }
+
+        void visitNextOrder(TransactionBuffer buffer, BiConsumer<String, long[]> rowVisitor) {
+            Order order = orders.next();
+            rowVisitor.accept("orders", toWords(TpchTable.ORDERS, order, buffer));
+            while (items.hasNext() && items.peek().getOrderKey() == order.getOrderKey()) {
+                rowVisitor.accept("lineitem", toWords(TpchTable.LINE_ITEM, items.next(), buffer));
+            }
+        }
     }
 
     private static <E extends TpchEntity> long[] toWords(TpchTable<E> table, E entity, TransactionBuffer buffer) {
-        return table.getColumns().stream().mapToLong(column -> toWord(column, entity, buffer.getPool())).toArray();
+        return table.getColumns().stream()
+                .mapToLong(column -> toWord(column, entity, buffer.getPool()))
+                .toArray();
     }
 
     private static <E extends TpchEntity> long toWord(TpchColumn<E> column, E entity, ValuePool pool) {

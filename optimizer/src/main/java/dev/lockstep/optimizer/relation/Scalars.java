@@ -113,10 +113,14 @@ public final class Scalars {
         });
     }
 
-    /** Adds to {@code parts} the outermost non-constant subexpressions that refer to no source after {@code lastSource}. */
+    /**
+     * Adds to {@code parts} the outermost non-constant subexpressions that refer to no source after {@code lastSource}. A cast
+     * to numeric is left for later, because it is slow and merges no rows.
+     */
     public static void collectAvailableParts(Expression expression, int lastSource, Set<Expression> parts) {
         BitSet sources = getSources(expression);
-        if (sources.length() > lastSource + 1) {
+        if (sources.length() > lastSource + 1
+                || (expression instanceof Cast cast && cast.type().equals(DataType.NUMERIC))) {
             expression.children().forEach(child -> collectAvailableParts(child, lastSource, parts));
         } else if (!sources.isEmpty()) {
             parts.add(expression);

@@ -47,14 +47,15 @@ final class JoinOrder {
     }
 
     private final List<Source> sources;
-    private final boolean probesTables;
+    private final List<List<Integer>> probedKeys;
     private final List<List<Equality>> equalities;
     private final List<List<Integer>> fixedColumns;
 
     JoinOrder(List<Source> sources, boolean probesTables) {
         this.sources = sources;
-        this.probesTables = probesTables;
+
         List<Integer> indexes = Scalars.listIndexes(sources.size());
+        this.probedKeys = Scalars.mapAll(indexes, source -> probesTables ? findProbedKey(source) : List.of());
         this.equalities = Scalars.mapAll(indexes, this::findEqualities);
         this.fixedColumns = Scalars.mapAll(
                 indexes,
@@ -127,7 +128,7 @@ final class JoinOrder {
                 .filter(key -> !key.otherSources().intersects(pending))
                 .toList();
         List<Integer> keyColumns = Scalars.mapAll(keys, Equality::getOwnColumn);
-        List<Integer> primaryKey = getProbedKey(sources.get(source));
+        List<Integer> primaryKey = probedKeys.get(source);
         if (!primaryKey.isEmpty() && keyColumns.containsAll(primaryKey)) {
             return new Choice(
                     source,
@@ -146,12 +147,25 @@ final class JoinOrder {
     }
 
     /** Returns the primary key by which the source's table can be probed, or no columns. */
-    private List<Integer> getProbedKey(Source source) {
-        boolean needsTemporalFilter =
-                source.kind() != JoinKind.INNER && source.conjuncts().stream().anyMatch(Expressions::containsNow);
-        return probesTables && !needsTemporalFilter && source.relation().getNode() instanceof RelationNode.Table table
+    private List<Integer> findProbedKey(int index) {
+        Source source = sources.get(index);
+        boolean needsFilteredCopy = source.conjuncts().stream()
+                .anyMatch(conjunct -> Scalars.refersOnlyTo(conjunct, index)
+                        && (Expressions.containsNode(conjunct, JoinOrder::readsText)
+                                || (source.kind() != JoinKind.INNER && Expressions.containsNow(conjunct))));
+        return !needsFilteredCopy && source.relation().getNode() instanceof RelationNode.Table table
                 ? table.definition().primaryKey()
                 : List.of();
+    }
+
+    /** Such a function, like a pattern match, costs more than the join, so it should run once per dimension row. */
+    private static boolean readsText(Expression expression) {
+        return expression instanceof Call call
+                && !call.function().isComparison()
+                && !isEquality(call.function())
+                && call.function() != ScalarFunction.IS_NULL
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument.type().isText());
     }
 
     private List<Equality> findEqualities(int source) {
