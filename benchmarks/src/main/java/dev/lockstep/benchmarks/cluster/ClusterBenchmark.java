@@ -85,10 +85,13 @@ public final class ClusterBenchmark {
                 .max()
                 .orElseThrow();
         figures.put("max_stall_ms", toMillis(maxStallNanos / 1000));
-        figures.put("feeds_checked", pool.checkDownstreamTables());
-        figures.put(
-                "views_checked",
-                ViewChecker.checkViews(client, views, workload.getPrincipalViewNames(), CHECK_TIME_BUDGET, failures));
+        if (failures.getMessages().isEmpty()) {
+            figures.put("feeds_checked", pool.checkDownstreamTables());
+            figures.put(
+                    "views_checked",
+                    ViewChecker.checkViews(
+                            client, views, workload.getPrincipalViewNames(), CHECK_TIME_BUDGET, failures));
+        }
         return new RunReport(figures, analysis.timeline, failures.getMessages());
     }
 
