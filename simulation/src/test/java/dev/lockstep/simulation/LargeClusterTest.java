@@ -27,6 +27,7 @@ class LargeClusterTest {
         EngineWorkload workload = new EngineWorkload(simulation, EnvironmentDecorator.NONE, createShape());
         try (SimulatedCluster cluster = workload.getCluster()) {
             Scenario.waitUntil(simulation, Invariant.RECOVERY, "the first progress", workload.expectProgress());
+            simulation.runFor(MEASUREMENT);
             simulation.getNetwork().resetTraffic();
             long healthyStallMillis = measureLongestStallMillis(workload);
             for (NodeRole role : NodeRole.values()) {
@@ -40,7 +41,8 @@ class LargeClusterTest {
             long faultyStallMillis = measureLongestStallMillis(workload);
 
             System.out.printf("healthyStallMillis=%d faultyStallMillis=%d%n", healthyStallMillis, faultyStallMillis);
-            assertThat(faultyStallMillis).isLessThanOrEqualTo(healthyStallMillis + 250);
+            assertThat(List.of(healthyStallMillis, faultyStallMillis))
+                    .allMatch(millis -> millis <= TIMESTAMP_INTERVAL.toMillis() + 250);
             Scenario.waitUntil(simulation, Invariant.RECOVERY, "progress during the faults", workload.expectProgress());
         }
     }

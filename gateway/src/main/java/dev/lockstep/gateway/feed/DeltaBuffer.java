@@ -82,7 +82,8 @@ final class DeltaBuffer {
     void reset(long timestamp) {
         startTimestamp = timestamp;
         isShared = true;
-        if (!rows.isEmpty()) {
+        // Rows that cancelled each other leave an encoding too.
+        if (!rows.isEmpty() || !encodings.isEmpty()) {
             encodings.clear();
             rows = rows.getWeights().length > MAX_RETAINED_CAPACITY ? new Batch(rows.getColumnCount()) : rows;
             rows.clear();
