@@ -10,6 +10,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.transport.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,7 +51,9 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine commandLine) {
         LockstepException exception = LockstepException.from(failure);
         Throwable cause = exception.getCause();
-        if (exception.getCode() != ErrorCode.INTERNAL_ERROR || cause instanceof IOException) {
+        if (exception.getCode() != ErrorCode.INTERNAL_ERROR
+                || cause instanceof IOException
+                || cause instanceof UncheckedIOException) {
             commandLine.getErr().println("lockstep: " + exception.getMessage());
         } else if (cause instanceof IllegalArgumentException) {
             commandLine.getErr().println("lockstep: " + cause.getMessage());

@@ -39,7 +39,7 @@ final class TrafficDriver {
     }
 
     void start(Workload workload, RunOptions options) {
-        int count = options.rate() > 0 ? options.producerCount() : 0;
+        int count = options.rate() > 0 ? Math.min(options.producerCount(), workload.getMaxProducerCount()) : 0;
         List<TransactionGenerator> generators = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             generators.add(workload.createTrafficGenerator(client::getTable, index, count, options.rate()));

@@ -3,10 +3,14 @@ package dev.lockstep.benchmarks.workload;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.json.JsonTransactionReader;
+import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Packs generated transactions into submissions: one segment of whole transactions, or the chunks of a large one. */
 public final class TransactionBuffer {
@@ -25,6 +29,15 @@ public final class TransactionBuffer {
 
     public void addChange(ChangeShape shape, long... words) {
         builder.addChange(shape, words);
+        buildIfFull();
+    }
+
+    /** Returns a reader whose transactions go into this buffer. */
+    JsonTransactionReader createJsonReader(Function<String, TableDefinition> tables) {
+        return new JsonTransactionReader(builder, name -> TargetTable.of(tables.apply(name)), this::buildIfFull);
+    }
+
+    private void buildIfFull() {
         if (builder.isFull()) {
             flush();
         }

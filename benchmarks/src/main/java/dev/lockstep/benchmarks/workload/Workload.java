@@ -15,6 +15,11 @@ public interface Workload {
     /** Returns the default rate, in transactions per second. */
     double getPeakRate();
 
+    /** Returns the largest {@code partCount} for which every traffic generator has transactions. */
+    default int getMaxProducerCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Returns one of {@code partCount} generators that together write the initial data, in any interleaving. */
     TransactionGenerator createLoadGenerator(Function<String, TableDefinition> tables, int partIndex, int partCount);
 

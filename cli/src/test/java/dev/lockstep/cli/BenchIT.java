@@ -1,0 +1,53 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+final class BenchIT {
+    private static final String DEBIT =
+            "{\"op\":\"insert\",\"table\":\"entries\",\"row\":{\"book\":\"cash\",\"amount\":-5}}";
+    private static final String CREDIT =
+            "{\"op\":\"insert\",\"table\":\"entries\",\"row\":{\"book\":\"loans\",\"amount\":5}}";
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void measuresAWorkloadFromFiles() throws IOException, InterruptedException {
+        JsonNode report = runWithChanges(DEBIT + "," + CREDIT);
+
+        assertThat(report.get("views_checked").asInt()).isPositive();
+        assertThat(report.fieldNames())
+                .toIterable()
+                .contains(
+                        "transactions_per_second", "visible_p99_ms", "visible_max_ms", "max_stall_ms", "server_cores");
+    }
+
+    @Test
+    void failsWhenAnInvariantIsViolated() {
+        assertThatThrownBy(() -> runWithChanges(DEBIT)).hasMessageContaining("FAILED: invariant_balanced has the row");
+    }
+
+    private JsonNode runWithChanges(String changes) throws IOException, InterruptedException {
+        Path schema =
+                Files.writeString(directory.resolve("schema.sql"), "CREATE TABLE entries (book text, amount integer);");
+        Path views = Files.writeString(directory.resolve("views.sql"), """
+            CREATE MATERIALIZED VIEW books AS SELECT book, sum(amount) FROM entries GROUP BY book;
+            CREATE MATERIALIZED VIEW invariant_balanced AS SELECT sum(amount) FROM entries HAVING sum(amount) <> 0;
+            """);
+        Path traffic = Files.writeString(directory.resolve("traffic.jsonl"), "{\"changes\":[" + changes + "]}\r\n\r\n");
+        return CHECKOUT.runForJson(
+                "bench --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s"
+                        .formatted(schema, views, traffic));
+    }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes, sockets and files, driven through the command line and the PostgreSQL protocol. */
+@Timeout(600)
+final class LocalClusterIT {
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        runClusterCommand("start --workers 4");
+        execute(0, """
+            CREATE TABLE entries (id integer PRIMARY KEY, amount numeric(10,2) NOT NULL);
+            CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM entries;
+            """);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException, InterruptedException {
+        runClusterCommand("stop");
+    }
+
+    @Test
+    void keepsAcknowledgedWritesThroughAPausedWorkerARescaleAndARestartOfEverything() throws Exception {
+        assertThat(Files.getPosixFilePermissions(directory.resolve("password")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(listNodes("sequencer"))
+                .filteredOn(node -> node.get("is_leader").asBoolean())
+                .hasSize(1);
+        assertThat(listNodes("worker"))
+                .extracting(node -> node.get("replica_group").asInt())
+                .containsExactlyInAnyOrder(0, 0, 1, 1);
+
+        String pid = listNodes("worker").getFirst().get("pid").asText();
+        sendSignal("STOP", pid);
+        execute(0, "INSERT INTO entries VALUES (1, 1.25), (2, 2), (3, 4)");
+        assertThat(queryTotal(1)).isEqualTo("7.25");
+        sendSignal("CONT", pid);
+
+        runClusterCommand("drain worker-3");
+        execute(1, "UPDATE entries SET amount = amount + 8 WHERE id = 2");
+        assertThat(listNodes("worker")).hasSize(3);
+
+        runClusterCommand("stop");
+        assertThat(listNodes("log")).allMatch(node -> node.get("state").asText().equals("stopped"));
+        runClusterCommand("start");
+        assertThat(queryTotal(0)).isEqualTo("15.25");
+    }
+
+    private void runClusterCommand(String arguments) throws IOException, InterruptedException {
+        CHECKOUT.run("cluster " + arguments + " --data-directory " + directory);
+    }
+
+    private List<JsonNode> listNodes(String role) throws IOException, InterruptedException {
+        return CHECKOUT.runForJson("cluster status --data-directory " + directory)
+                .get("nodes")
+                .valueStream()
+                .filter(node -> node.get("role").asText().equals(role))
+                .toList();
+    }
+
+    private void execute(int gatewayIndex, String sql) throws Exception {
+        try (Connection connection = connect(gatewayIndex)) {
+            connection.createStatement().execute(sql);
+        }
+    }
+
+    private String queryTotal(int gatewayIndex) throws Exception {
+        try (Connection connection = connect(gatewayIndex);
+                ResultSet rows = connection.createStatement().executeQuery("SELECT amount FROM total")) {
+            assertThat(rows.next()).isTrue();
+            return rows.getString(1);
+        }
+    }
+
+    private Connection connect(int gatewayIndex) throws IOException, InterruptedException, SQLException {
+        URI url =
+                URI.create(listNodes("gateway").get(gatewayIndex).get("sql_url").asText());
+        String[] credentials = url.getUserInfo().split(":", 2);
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()),
+                credentials[0],
+                credentials[1]);
+    }
+
+    private static void sendSignal(String signalName, String pid) throws IOException, InterruptedException {
+        LockstepCommand.runProgram(List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pid));
+    }
+}
