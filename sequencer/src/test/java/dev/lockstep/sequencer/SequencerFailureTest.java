@@ -8,6 +8,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,23 @@ class SequencerFailureTest {
         cluster.getLeaderMachine().kill();
 
         assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+    }
+
+    @Test
+    void stopsChangingLeadersOnMachinesThatKeepStalling() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<SimulatedNode> leaders = new ArrayList<>();
+
+        for (int stall = 0; stall < 10; stall++) {
+            leaders.add(cluster.getLeaderMachine());
+            leaders.getLast().pause();
+            cluster.simulation.runFor(Duration.ofMillis(500));
+            leaders.getLast().resume();
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(leaders.get(1)).isNotSameAs(leaders.get(0));
+        assertThat(leaders.subList(4, 10)).containsOnly(leaders.getLast());
     }
 
     /** The entry is only on the leader and on a follower whose disk is then rolled back; the third member lacks it. */

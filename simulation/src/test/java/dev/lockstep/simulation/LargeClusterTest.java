@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster of the size that the property {@code lockstep.nodeCount} gives, with every answer checked. */
 class LargeClusterTest {
-    private static final int NODE_COUNT = Integer.getInteger("lockstep.nodeCount", 100);
+    private static final int CLUSTER_SIZE = Integer.getInteger("lockstep.nodeCount", 100);
     private static final Duration TIMESTAMP_INTERVAL = Duration.ofMillis(200);
     private static final Duration MEASUREMENT = Duration.ofSeconds(4);
 
@@ -32,7 +32,8 @@ class LargeClusterTest {
             long healthyStallMillis = measureLongestStallMillis(workload);
             for (NodeRole role : NodeRole.values()) {
                 long messageCount = getMaxMessagesPerTimestamp(cluster.getNodes(role));
-                System.out.printf("nodeCount=%d role=%s maxMessagesPerTimestamp=%d%n", NODE_COUNT, role, messageCount);
+                System.out.printf(
+                        "nodeCount=%d role=%s maxMessagesPerTimestamp=%d%n", CLUSTER_SIZE, role, messageCount);
                 assertThat(messageCount).as("role=%s", role).isLessThan(1_000);
             }
 
@@ -48,9 +49,9 @@ class LargeClusterTest {
     }
 
     private static EngineShape createShape() {
-        int logNodeCount = Math.max(3, NODE_COUNT / 25);
-        int gatewayCount = Math.max(2, NODE_COUNT / 100);
-        int workerCount = NODE_COUNT - 5 - logNodeCount - gatewayCount;
+        int logNodeCount = Math.max(3, CLUSTER_SIZE / 25);
+        int gatewayCount = Math.max(2, CLUSTER_SIZE / 100);
+        int workerCount = CLUSTER_SIZE - 5 - logNodeCount - gatewayCount;
         return new EngineShape(
                 new SimulatedCluster.Settings(5, logNodeCount, TIMESTAMP_INTERVAL, Duration.ofMinutes(10), 10_000),
                 CoordinatorConfiguration.DEFAULT.withInitialWorkerCount(workerCount),

@@ -116,20 +116,21 @@ public final class RaftReplica {
         RaftModels models = new RaftModels(getMembers().size());
         RaftPeers peers = new RaftPeers(messenger, storage, samples, gate, member);
         RaftStoreAdapter store = new RaftStoreAdapter(storage);
-        RaftNode node = new RaftRuntime(environment, storage, samples)
-                .createNodeBuilder(configuration.snapshotEntryCount())
+        RaftRuntime runtime = new RaftRuntime(environment, storage, samples);
+        RaftNode node = runtime.createNodeBuilder(configuration.snapshotEntryCount())
                 .setGroupId(RaftModels.GROUP_ID)
                 .setRestoredState(store.restoreState(member, models))
                 .setStore(store)
                 .setTransport(peers)
                 .setStateMachine(machine)
-                .setRaftNodeReportListener(this::handleReport)
+                .setRaftNodeReportListener(report -> handleReport(runtime, report))
                 .build();
         admitted = new Admitted(gate, member, (RaftNodeImpl) node, models, peers);
         environment.whenComplete(node.start(), _ -> {}, environment::halt);
     }
 
-    private void handleReport(RaftNodeReport report) {
+    private void handleReport(RaftRuntime runtime, RaftNodeReport report) {
+        runtime.observeTerm(report.getTerm());
         if (report.getStatus() == RaftNodeStatus.TERMINATED) {
             environment.halt(new IllegalStateException("Raft terminated with reason=" + report.getReason()));
         }

@@ -4,6 +4,7 @@ import dev.lockstep.transport.Environment;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.report.RaftTerm;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -18,10 +19,14 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>MicroRaft's heartbeat settings are whole seconds, so one of its seconds is a tick of 50 ms. While the majority's
  * disks are slower than that, a tick is as long as their fsync, because otherwise no election could finish in time.
+ * Repeated elections, which mean starved machines more often than failed ones, lengthen the tick for a while too.
  */
 final class RaftRuntime implements RaftNodeExecutor {
     private static final long MIN_TICK_MILLIS = 50;
     private static final long MAX_TICK_MILLIS = 1_000;
+    private static final long ELECTION_MEMORY_MILLIS = 30_000;
+    private static final int TOLERATED_ELECTION_COUNT = 3;
+    private static final int MAX_BACKOFF_DOUBLINGS = 3;
     private static final int LEADER_TIMEOUT_TICKS = 6;
     private static final int ELECTION_TIMEOUT_TICKS = 3;
 
@@ -32,6 +37,8 @@ final class RaftRuntime implements RaftNodeExecutor {
     private final RaftStorage storage;
     private final MemberSamples samples;
     private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private final Deque<Long> electionMillis = new ArrayDeque<>();
+    private int lastLeaderTerm;
     private boolean isRunningTask;
     private long lastNanos;
     private long scaledNanos = TimeUnit.HOURS.toNanos(1);
@@ -65,6 +72,14 @@ final class RaftRuntime implements RaftNodeExecutor {
                         return super.nextInt(bound * JITTER_FACTOR);
                     }
                 });
+    }
+
+    /** Counts an election for each new term that has a leader. */
+    void observeTerm(RaftTerm term) {
+        if (term.getLeaderEndpoint() != null && term.getTerm() > lastLeaderTerm) {
+            lastLeaderTerm = term.getTerm();
+            electionMillis.add(environment.getClock().getMonotonicMillis());
+        }
     }
 
     /** Runs {@code task} at once, or after the current task, so that a message is handled before the next is filtered. */
@@ -109,6 +124,11 @@ final class RaftRuntime implements RaftNodeExecutor {
     }
 
     private long getTickMillis() {
-        return Math.clamp(samples.getMedianSyncMillis(), MIN_TICK_MILLIS, MAX_TICK_MILLIS);
+        long forgottenMillis = environment.getClock().getMonotonicMillis() - ELECTION_MEMORY_MILLIS;
+        while (!electionMillis.isEmpty() && electionMillis.getFirst() < forgottenMillis) {
+            electionMillis.removeFirst();
+        }
+        int doublings = Math.clamp(electionMillis.size() - (long) TOLERATED_ELECTION_COUNT, 0, MAX_BACKOFF_DOUBLINGS);
+        return Math.clamp(samples.getMedianSyncMillis(), MIN_TICK_MILLIS << doublings, MAX_TICK_MILLIS);
     }
 }
