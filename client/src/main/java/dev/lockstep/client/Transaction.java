@@ -135,6 +135,13 @@ public final class Transaction implements AutoCloseable {
         if (column.type().isInteger() && value != null && !isIntegral) {
             throw createTypeError(column, value);
         }
+        if (isAddend
+                && column.type().isFixedPoint()
+                && value instanceof BigDecimal amount
+                && amount.stripTrailingZeros().scale() > column.type().scale()) {
+            // SQL would round the sum, which can differ from adding the rounded amount.
+            throw createTypeError(column, value);
+        }
         Object converted = column.type().kind() == TypeKind.NUMERIC && isIntegral && value instanceof Number number
                 ? BigDecimal.valueOf(number.longValue())
                 : value;

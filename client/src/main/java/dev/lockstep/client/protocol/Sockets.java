@@ -15,6 +15,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
 public final class Sockets {
@@ -39,6 +41,12 @@ public final class Sockets {
     public static LockstepException toLockstepException(Throwable cause) {
         if (cause instanceof DecoderException && cause.getCause() != null) {
             return toLockstepException(cause.getCause());
+        }
+        if (cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException) {
+            return new LockstepException(
+                    ErrorCode.AUTHENTICATION_FAILED,
+                    "the gateway's certificate is not trusted: " + cause.getMessage(),
+                    cause);
         }
         return cause instanceof LockstepException failure
                 ? failure

@@ -24,9 +24,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of the binary protocol: authentication, heartbeats and dispatch. Confined to its event loop. */
-public final class BinaryConnection extends ChannelDuplexHandler {
+final class BinaryConnection extends ChannelDuplexHandler {
     /** The largest frame that a client may send. */
-    public static final int MAX_FRAME_BYTES = 16 << 20;
+    private static final int MAX_FRAME_BYTES = 16 << 20;
 
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 2048;
     private static final int HEARTBEAT_IDLE_MILLIS = 300;
@@ -60,7 +60,7 @@ public final class BinaryConnection extends ChannelDuplexHandler {
         this.channel = channel;
     }
 
-    public static void initializeChannel(ConnectionContext context, Channel channel) {
+    static void initializeChannel(ConnectionContext context, Channel channel) {
         BinaryConnection connection = new BinaryConnection(context, channel);
         channel.pipeline().addLast(connection.decoder, connection);
         Ticker.addListener(channel, connection::handleTick);

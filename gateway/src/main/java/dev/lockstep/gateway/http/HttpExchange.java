@@ -43,6 +43,7 @@ final class HttpExchange {
     final Channel channel;
     final HttpRequest request;
     final RequestBody body;
+    final HttpInbox inbox;
     /** The highest timestamp that the connection has seen. */
     final LongAccumulator seenTimestamp;
 
@@ -53,6 +54,7 @@ final class HttpExchange {
     HttpExchange(Channel channel, HttpRequest request, HttpInbox inbox, LongAccumulator seenTimestamp) {
         this.channel = channel;
         this.request = request;
+        this.inbox = inbox;
         this.seenTimestamp = seenTimestamp;
         this.body = new RequestBody(inbox, this::sendContinue);
         this.target = new QueryStringDecoder(request.uri(), UTF_8, true, MAX_PARAMETER_COUNT, true);

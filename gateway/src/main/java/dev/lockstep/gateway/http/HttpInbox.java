@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,10 +33,16 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final CompletableFuture<Void> inputEnd = new CompletableFuture<>();
     private boolean hasEnded;
 
     HttpInbox(Channel channel) {
         this.channel = channel;
+    }
+
+    /** Completes when the client has ended its input, which is also how a departure shows. */
+    CompletableFuture<Void> getInputEnd() {
+        return inputEnd;
     }
 
     boolean isEmpty() {
@@ -76,6 +84,13 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            addItem(new End());
+        }
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
     }
@@ -83,6 +98,9 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     private void addItem(Item item) {
         queuedBytes.addAndGet(getSizeBytes(item));
         items.add(item);
+        if (item instanceof End) {
+            inputEnd.complete(null);
+        }
         updateReading();
     }
 

@@ -84,7 +84,7 @@ final class HttpRouter {
         return principal == null ? MAX_ANONYMOUS_BODY_BYTES : Long.MAX_VALUE;
     }
 
-    private static void sendFailure(HttpExchange exchange, String path, LockstepException failure) {
+    static void sendFailure(HttpExchange exchange, String path, LockstepException failure) {
         if (exchange.isResponseStarted()) {
             // Without its last chunk, the client sees that the response is incomplete.
             exchange.channel.close();

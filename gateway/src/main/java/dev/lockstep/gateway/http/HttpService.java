@@ -4,9 +4,13 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.PortProtocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
@@ -17,11 +21,13 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 
 /** The HTTP port. Netty decodes the protocol, and each connection's requests run in order on one virtual thread. */
-public final class HttpService {
+public final class HttpService implements PortProtocol {
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
     private static final int MAX_HEADER_BYTES = 32 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(1);
 
     private final HttpRouter router;
 
@@ -29,11 +35,38 @@ public final class HttpService {
         this.router = new HttpRouter(context, allowedOrigins, metricsSource);
     }
 
-    public void initializeChannel(Channel channel) {
+    @Override
+    public void serveChannel(Channel channel) {
+        HttpInbox inbox = initializePipeline(channel);
+        Thread.startVirtualThread(() -> serveConnection(channel, inbox));
+    }
+
+    @Override
+    public void refuseChannel(Channel channel, LockstepException refusal) {
+        HttpInbox inbox = initializePipeline(channel);
+        Thread.startVirtualThread(() -> {
+            if (inbox.takeItem(REFUSAL_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
+                HttpExchange exchange = new HttpExchange(channel, request, inbox, new LongAccumulator(Math::max, 0));
+                exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+                HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
+            }
+            closeAfterWrites(channel);
+        });
+    }
+
+    private static HttpInbox initializePipeline(Channel channel) {
         HttpInbox inbox = new HttpInbox(channel);
+        // A client may end its input and still await the response.
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline()
                 .addLast(new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES), inbox);
-        Thread.startVirtualThread(() -> serveConnection(channel, inbox));
+        return inbox;
+    }
+
+    /** An empty buffer is legal in every state of the encoder, and completes after what precedes it. */
+    private static void closeAfterWrites(Channel channel) {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).awaitUninterruptibly(IDLE_TIMEOUT.toMillis());
+        channel.close();
     }
 
     private void serveConnection(Channel channel, HttpInbox inbox) {
@@ -44,9 +77,7 @@ public final class HttpService {
                 isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp));
             }
         } finally {
-            // An empty buffer is legal in every state of the encoder, and completes after what precedes it.
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).awaitUninterruptibly(IDLE_TIMEOUT.toMillis());
-            channel.close();
+            closeAfterWrites(channel);
         }
     }
 

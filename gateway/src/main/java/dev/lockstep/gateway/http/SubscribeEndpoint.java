@@ -57,6 +57,7 @@ record SubscribeEndpoint(ConnectionContext context) {
         exchange.channel
                 .eventLoop()
                 .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
+        exchange.inbox.getInputEnd().thenRun(exchange.channel::close);
         superviseStream(exchange, principal, sink);
     }
 

@@ -4,8 +4,9 @@ import dev.lockstep.client.protocol.Sockets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
-import dev.lockstep.gateway.binary.BinaryConnection;
+import dev.lockstep.gateway.binary.BinaryService;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.PortProtocol;
 import dev.lockstep.gateway.http.HttpService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -16,14 +17,12 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves a {@link Gateway} on its HTTP port and on the Java client's binary port. */
 public final class GatewayServer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
+    /** The connections above the limit that get an error instead of a bare close. */
+    private static final int MAX_REFUSED_CONNECTION_COUNT = 256;
     /** Holds a reconnection storm, so that no connection waits a second for a SYN retransmission. */
     private static final int ACCEPT_BACKLOG = 8192;
 
@@ -37,11 +36,9 @@ public final class GatewayServer implements AutoCloseable {
         this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
         try {
-            clientPort =
-                    bindPort(options.clientAddress(), channel -> BinaryConnection.initializeChannel(context, channel));
-            httpPort = bindPort(
-                    options.httpAddress(),
-                    new HttpService(context, options.allowedOrigins(), metricsSource)::initializeChannel);
+            clientPort = bindPort(options.clientAddress(), new BinaryService(context));
+            httpPort =
+                    bindPort(options.httpAddress(), new HttpService(context, options.allowedOrigins(), metricsSource));
         } catch (RuntimeException failure) {
             close();
             throw failure;
@@ -66,7 +63,7 @@ public final class GatewayServer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private int bindPort(InetSocketAddress address, Consumer<Channel> protocol) {
+    private int bindPort(InetSocketAddress address, PortProtocol protocol) {
         AtomicInteger connectionCount = new AtomicInteger();
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
@@ -92,20 +89,23 @@ public final class GatewayServer implements AutoCloseable {
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 
-    private void acceptChannel(Channel channel, AtomicInteger connectionCount, Consumer<Channel> protocol) {
+    private void acceptChannel(Channel channel, AtomicInteger connectionCount, PortProtocol protocol) {
         channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
         int count = connectionCount.incrementAndGet();
         if (options.sslContext() != null) {
             channel.pipeline().addLast(options.sslContext().newHandler(channel.alloc()));
         }
-        if (count > options.maxConnectionCount()) {
-            LOGGER.debug(
-                    "refused {}: maxConnectionCount={} is reached",
-                    channel.remoteAddress(),
-                    options.maxConnectionCount());
-            channel.close();
+        if (count <= options.maxConnectionCount()) {
+            protocol.serveChannel(channel);
+        } else if (count - options.maxConnectionCount() <= MAX_REFUSED_CONNECTION_COUNT) {
+            protocol.refuseChannel(
+                    channel,
+                    LockstepException.format(
+                            ErrorCode.OVERLOADED,
+                            "the port has reached its limit of %d connections",
+                            options.maxConnectionCount()));
         } else {
-            protocol.accept(channel);
+            channel.close();
         }
     }
 }

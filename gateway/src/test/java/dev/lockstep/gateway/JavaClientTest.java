@@ -1,0 +1,182 @@
+package dev.lockstep.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.client.Commit;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Producer;
+import dev.lockstep.client.Subscription;
+import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.client.Transaction;
+import dev.lockstep.core.TableDefinition;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class JavaClientTest {
+    private final TestCluster cluster = TestCluster.getShared();
+    private final LockstepClient client = cluster.administrator;
+    private final String tableName = cluster.createAccounts();
+    private final String totalView = tableName + "_total";
+    private final TableDefinition table = client.getTable(tableName);
+
+    private List<Object> queryTotal() {
+        return client.query("SELECT * FROM " + totalView).getRow(0);
+    }
+
+    private CompletableFuture<Commit> insertRows(Producer producer, int firstId, int rowCount, String note) {
+        Transaction transaction = producer.beginTransaction();
+        for (int id = firstId; id < firstId + rowCount; id++) {
+            transaction.insert(table).setUnscaled(0, id).setUnscaled(1, 100).set(2, note == null ? null : note + id);
+        }
+        return transaction.commit();
+    }
+
+    @Test
+    void insertsUpdatesAndDeletesAndSurvivesAnInvalidValue() {
+        try (Producer producer = client.createProducer(tableName)) {
+            insertRows(producer, 1, 2, null);
+            assertThatThrownBy(() -> producer.beginTransaction()
+                            .delete(table)
+                            .set("id", 1)
+                            .update(table)
+                            .set("id", 1.5))
+                    .hasMessageContaining("\"id\"")
+                    .hasMessageContaining("1.5");
+            assertThatThrownBy(() -> producer.beginTransaction()
+                            .update(table)
+                            .set("id", 1)
+                            .add("balance", new BigDecimal("0.005")))
+                    .hasMessageContaining("0.005");
+            Commit commit = producer.beginTransaction()
+                    .update(table)
+                    .set("id", 1)
+                    .add("balance", new BigDecimal("2.50"))
+                    .set("note", "changed")
+                    .delete(table)
+                    .set("id", 2)
+                    .commit()
+                    .join();
+
+            assertThat(commit.sequence()).isEqualTo(2);
+            assertThat(client.getHighestTimestamp()).isGreaterThanOrEqualTo(commit.timestamp());
+        }
+        assertThat(client.query("SELECT * FROM " + tableName).toList())
+                .containsExactly(List.of(1L, new BigDecimal("3.50"), "changed"));
+        assertThat(client.getLastSequence(tableName)).isEqualTo(2);
+    }
+
+    @Test
+    void rollsBackALargeTransactionWhoseChunksWereSent() {
+        try (Producer producer = client.createProducer(tableName)) {
+            try (Transaction abandoned = producer.beginTransaction()) {
+                IntStream.range(0, 30_000)
+                        .forEach(id ->
+                                abandoned.insert(table).setUnscaled(0, -id).setUnscaled(1, 1));
+            }
+            insertRows(producer, 1, 20_000, null);
+        }
+        assertThat(queryTotal()).containsExactly(20_000L, new BigDecimal("20000.00"));
+    }
+
+    @Test
+    void endsAProducerThatRepeatsASequenceWithOtherContent() {
+        try (Producer original = client.createProducer(tableName)) {
+            insertRows(original, 1, 1, null);
+        }
+        Producer impostor = client.createProducer(tableName, 1);
+
+        assertThatThrownBy(() -> insertRows(impostor, 2, 1, null).join()).hasMessageContaining("different content");
+        assertThatThrownBy(impostor::beginTransaction).hasMessageContaining("has ended");
+        impostor.abort();
+    }
+
+    @Test
+    void appliesAndDeliversEverythingExactlyOnceThroughPausedAndDroppedGateways() throws IOException {
+        client.execute("INSERT INTO %s VALUES (1, 0)".formatted(tableName));
+        Map<List<Object>, Long> contents = new ConcurrentHashMap<>();
+        List<Long> timestamps = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<Commit>> commits = new ArrayList<>();
+        try (TcpProxy first = new TcpProxy(cluster.servers.get(0).getClientPort());
+                TcpProxy second = new TcpProxy(cluster.servers.get(1).getClientPort());
+                LockstepClient remote = TestCluster.connect(
+                        Gateway.SUPERUSER_NAME, TestCluster.PASSWORD, first.getPort(), second.getPort());
+                Producer producer = remote.createProducer(tableName)) {
+            Subscription subscription = remote.subscribe(SubscriptionRequest.of(totalView), event -> {
+                event.getChanges(totalView).applyTo(contents);
+                timestamps.add(event.getTimestamp());
+            });
+            for (TcpProxy proxy : List.of(first, second, first)) {
+                addIncrements(producer, commits);
+                proxy.pause();
+                addIncrements(producer, commits);
+                long timestamp = commits.getLast().join().timestamp();
+                TestCluster.waitUntil(() -> subscription.getCursor() != null && subscription.getCursor() >= timestamp);
+                assertThat(remote.query("SELECT balance FROM " + tableName).getValue(0, 0))
+                        .isEqualTo(BigDecimal.valueOf(commits.size(), 2));
+                proxy.resume();
+                addIncrements(producer, commits);
+                (proxy == first ? second : first).dropConnections();
+            }
+            long timestamp = commits.getLast().join().timestamp();
+            TestCluster.waitUntil(() -> subscription.getCursor() >= timestamp);
+        }
+        assertThat(contents).isEqualTo(Map.of(List.of(1L, BigDecimal.valueOf(commits.size(), 2)), 1L));
+        assertThat(timestamps).isSorted().doesNotHaveDuplicates();
+        assertThat(commits.stream().map(CompletableFuture::join))
+                .isSortedAccordingTo(Comparator.comparingLong(Commit::timestamp).thenComparingInt(Commit::index));
+    }
+
+    private void addIncrements(Producer producer, List<CompletableFuture<Commit>> commits) {
+        for (int count = 0; count < 2000; count++) {
+            commits.add(producer.beginTransaction()
+                    .update(table)
+                    .setUnscaled(0, 1)
+                    .addUnscaled(1, 1)
+                    .commit());
+        }
+    }
+
+    @Test
+    void catchesUpFromHistoryAfterItStopsReading() {
+        String view = tableName + "_all";
+        client.execute("CREATE MATERIALIZED VIEW %s AS SELECT * FROM %s".formatted(view, tableName));
+        AtomicLong rowCount = new AtomicLong();
+        Counter blocks = cluster.metrics.getFirst().counter("lockstep.gateway.subscriber.blocks");
+        double initialBlockCount = blocks.count();
+        try (Subscription slow = client.subscribe(
+                        SubscriptionRequest.of(view),
+                        event -> rowCount.addAndGet(event.getChanges(view).getRowCount()));
+                Subscription prompt = client.subscribe(SubscriptionRequest.of(totalView), _ -> {});
+                Producer producer = client.createProducer(tableName)) {
+            TestCluster.waitUntil(() -> slow.getCursor() != null && prompt.getCursor() != null);
+            slow.pause();
+            int insertedCount = 0;
+            while (blocks.count() == initialBlockCount) {
+                insertRows(producer, insertedCount, 1000, "x".repeat(2000)).join();
+                insertedCount += 1000;
+            }
+            long timestamp = insertRows(producer, insertedCount, 1, null).join().timestamp();
+            TestCluster.waitUntil(() -> prompt.getCursor() >= timestamp);
+            assertThat(slow.getCursor()).isLessThan(timestamp);
+
+            slow.resume();
+
+            TestCluster.waitUntil(() -> slow.getCursor() >= timestamp);
+            assertThat(rowCount).hasValue(insertedCount + 1);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.lockstep.gateway;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Forwards loopback connections to a gateway, and can imitate its pause by holding all bytes in both directions. */
+final class TcpProxy implements AutoCloseable {
+    private final ServerSocket listener = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final int targetPort;
+    private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
+
+    TcpProxy(int targetPort) throws IOException {
+        this.targetPort = targetPort;
+        Thread.startVirtualThread(this::acceptConnections);
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
+    }
+
+    void pause() {
+        resumption = new CompletableFuture<>();
+    }
+
+    /** Delivers what was held, also for clients that have left meanwhile. */
+    void resume() {
+        resumption.complete(null);
+    }
+
+    void dropConnections() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        resume();
+        dropConnections();
+    }
+
+    private void acceptConnections() {
+        try {
+            while (true) {
+                Socket client = listener.accept();
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+                sockets.addAll(List.of(client, server));
+                Thread.startVirtualThread(() -> forwardBytes(client, server));
+                Thread.startVirtualThread(() -> forwardBytes(server, client));
+            }
+        } catch (IOException _) {
+            // The proxy is closed.
+        }
+    }
+
+    private void forwardBytes(Socket source, Socket target) {
+        byte[] buffer = new byte[1 << 16];
+        try (target) {
+            for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+                resumption.join();
+                target.getOutputStream().write(buffer, 0, count);
+            }
+        } catch (IOException _) {
+            // One side has closed.
+        }
+    }
+}

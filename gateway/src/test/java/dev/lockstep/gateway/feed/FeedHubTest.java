@@ -1,0 +1,156 @@
+package dev.lockstep.gateway.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class FeedHubTest {
+    private static final List<String> FILTERS = Arrays.asList(
+            null,
+            null,
+            "key = 1",
+            "2 = key",
+            "key = 1 AND amount > 1",
+            "amount < 2",
+            "label = '" + FakeFeedSource.getLabel(1) + "'");
+
+    private Simulation simulation;
+    private FakeFeedSource source;
+    private FeedHub hub;
+
+    private void startHub(long seed) {
+        simulation = new Simulation(seed);
+        simulation.addNode(new Address("gateway", 1), environment -> {
+            source = new FakeFeedSource(environment);
+            hub = new FeedHub(environment, source);
+            environment.getScheduler().scheduleRepeating(Duration.ofMillis(20), () -> source.advanceTimestamp(hub));
+        });
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    private void startHealthyHub() {
+        startHub(1);
+        source.stopFaults();
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    private FeedView bindView(int viewId, String filter) {
+        return FeedViews.bindView(source.getCatalog(), "reader", "view" + viewId, filter, false);
+    }
+
+    private CheckingSubscriber subscribe(long intervalMillis, FeedView... views) {
+        CheckingSubscriber subscriber = new CheckingSubscriber(hub, source, List.of(views), intervalMillis);
+        subscriber.connect();
+        return subscriber;
+    }
+
+    static LongStream getSeeds() {
+        return LongStream.range(0, Long.getLong("lockstep.seedCount", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void deliversExactContentsThroughErrorsGapsStallsAndReconnections(long seed) {
+        startHub(seed);
+        RandomGenerator random = simulation.getRandom();
+        List<CheckingSubscriber> subscribers = new ArrayList<>();
+        for (int step = 0; step < 300; step++) {
+            if ((subscribers.size() < 30 && random.nextInt(3) == 0) || subscribers.isEmpty()) {
+                FeedView[] views = FakeFeedSource.VIEW_IDS.stream()
+                        .filter(id -> id == 1 || random.nextBoolean())
+                        .map(id -> bindView(id, FILTERS.get(random.nextInt(FILTERS.size()))))
+                        .toArray(FeedView[]::new);
+                subscribers.add(subscribe(List.of(0L, 0L, 100L, 250L).get(random.nextInt(4)), views));
+            }
+            CheckingSubscriber subscriber = subscribers.get(random.nextInt(subscribers.size()));
+            switch (random.nextInt(5)) {
+                case 0 -> subscriber.disconnect();
+                case 1 -> subscriber.setWritable(false);
+                case 2 -> subscriber.setWritable(true);
+                default -> subscriber.connect();
+            }
+            simulation.runFor(Duration.ofMillis(random.nextInt(150)));
+        }
+        source.stopFaults();
+        subscribers.forEach(CheckingSubscriber::connect);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(subscribers).allSatisfy(subscriber -> {
+            assertThat(subscriber.failure).isNull();
+            assertThat(subscriber.cursor).isGreaterThan(source.getLatestTimestamp() - 400);
+        });
+    }
+
+    @Test
+    void sharesSnapshotsAndHistoryReadsBetweenSubscribers() {
+        startHealthyHub();
+        List<CheckingSubscriber> subscribers = Stream.generate(() -> subscribe(250, bindView(1, null)))
+                .limit(200)
+                .toList();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(source.snapshotReadCount).isLessThanOrEqualTo(3);
+        subscribers.forEach(CheckingSubscriber::disconnect);
+        simulation.runFor(Duration.ofSeconds(30));
+        source.historyReadCount = 0;
+        int eventCount = subscribers.getFirst().eventCount;
+
+        subscribers.forEach(CheckingSubscriber::connect);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(subscribers).allMatch(subscriber -> subscriber.cursor > source.getLatestTimestamp() - 400);
+        assertThat(source.historyReadCount)
+                .as("one pass over 1,500 timestamps in pages of 50")
+                .isLessThan(35);
+        assertThat(subscribers.getFirst().eventCount - eventCount)
+                .as("history is merged into few events")
+                .isLessThan(20);
+    }
+
+    @Test
+    void expiresOnlyTheSubscriberWhoseCursorIsNoLongerRetained() {
+        startHealthyHub();
+        CheckingSubscriber expired = subscribe(0, bindView(1, null));
+        CheckingSubscriber retained = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        expired.disconnect();
+        simulation.runFor(Duration.ofSeconds(1));
+        retained.disconnect();
+        source.oldestRetainedTimestamp = retained.cursor;
+        simulation.runFor(Duration.ofSeconds(10));
+
+        expired.connect();
+        retained.connect();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(expired.failure.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(retained.cursor).isGreaterThan(source.getLatestTimestamp() - 100);
+    }
+
+    @Test
+    void endsOnlyTheFeedsOfADroppedViewOrAFailingFilter() {
+        startHealthyHub();
+        CheckingSubscriber dropped = subscribe(0, bindView(1, null), bindView(2, null));
+        CheckingSubscriber failing = subscribe(0, bindView(1, "1 / amount > 0"));
+        CheckingSubscriber unaffected = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        hub.applyCatalog(source.dropView(2));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(dropped.failure.getCode()).isEqualTo(ErrorCode.VIEW_DROPPED);
+        assertThat(failing.failure.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO);
+        assertThat(unaffected.cursor).isGreaterThan(source.getLatestTimestamp() - 100);
+    }
+}
