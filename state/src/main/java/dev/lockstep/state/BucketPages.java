@@ -1,5 +1,8 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.index.KeyIndex;
+import dev.lockstep.state.index.ProbeBuffers;
+import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
 

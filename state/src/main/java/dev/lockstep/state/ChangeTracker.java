@@ -1,6 +1,9 @@
 package dev.lockstep.state;
 
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.index.ProbeBuffers;
+import dev.lockstep.state.index.RowBits;
+import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,8 @@ package dev.lockstep.state;
 
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.index.KeyIndex;
+import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

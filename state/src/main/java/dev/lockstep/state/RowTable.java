@@ -4,6 +4,10 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.index.GroupIndex;
+import dev.lockstep.state.index.KeyIndex;
+import dev.lockstep.state.index.ProbeBuffers;
+import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
@@ -47,8 +51,14 @@ public final class RowTable {
         long seed = Hashing.hashBytes(nameBytes, 0, nameBytes.length);
         int linkColumn = layout.getWidth() + layout.scratchWidth();
         storage = new RowStorage(store.getAllocator(), linkColumn + (layout.hasGroups() ? 1 : 0));
-        index = new KeyIndex(store, storage, layout.keyWidth(), seed);
-        groups = layout.hasGroups() ? new GroupIndex(store, storage, layout.groupWidth(), linkColumn, ~seed) : null;
+        index = new KeyIndex(store.getAllocator(), pool, buffers, storage, layout.keyWidth(), seed);
+        groups = layout.hasGroups()
+                ? new GroupIndex(
+                        new KeyIndex(store.getAllocator(), pool, buffers, storage, layout.groupWidth(), ~seed),
+                        storage,
+                        buffers,
+                        linkColumn)
+                : null;
         tracker = new ChangeTracker(storage, pool, layout.keyWidth());
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.chunk.ChunkLog;
 import java.util.List;
 import java.util.NavigableSet;
 

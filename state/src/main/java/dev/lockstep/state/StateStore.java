@@ -3,6 +3,8 @@ package dev.lockstep.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.lang.ref.Cleaner;
@@ -90,7 +92,7 @@ public final class StateStore implements AutoCloseable {
         horizon = Math.max(horizon, newHorizon);
         timestamp = newTimestamp;
         versionedTables.forEach(this::beginUndoStep);
-        logs.values().forEach(log -> log.compact(horizon));
+        logs.values().forEach(log -> log.beginStep(timestamp, horizon));
         deferredFrees.removeIf(
                 free -> free.timestamp() < horizon && free.slice().getAsBoolean());
     }
@@ -164,7 +166,7 @@ public final class StateStore implements AutoCloseable {
 
     /** Returns the chunk log with this name, creating it if needed. The name of a dropped log is not reused. */
     public ChunkLog openLog(String name) {
-        return logs.computeIfAbsent(name, _ -> new ChunkLog(this, name));
+        return logs.computeIfAbsent(name, _ -> new ChunkLog(allocator, name, timestamp));
     }
 
     /** Removes a chunk log if it exists, and frees it once no checkpoint can still be reading it. */
@@ -240,10 +242,6 @@ public final class StateStore implements AutoCloseable {
 
     ProbeBuffers getProbeBuffers() {
         return probeBuffers;
-    }
-
-    boolean hasCheckpointMark() {
-        return markTimestamp != NO_MARK;
     }
 
     private void beginUndoStep(RowTable table) {

@@ -5,6 +5,8 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.index.KeyIndex;
+import dev.lockstep.state.index.RowBits;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;

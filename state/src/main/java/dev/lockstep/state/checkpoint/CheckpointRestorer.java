@@ -3,12 +3,12 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.core.ByteReader;
-import dev.lockstep.state.Chunk;
-import dev.lockstep.state.ChunkLog;
-import dev.lockstep.state.MissingChunks;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.chunk.Chunk;
+import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.chunk.MissingChunks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.lockstep.state.checkpoint;
 
-import dev.lockstep.state.Chunk;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
+import dev.lockstep.state.chunk.Chunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

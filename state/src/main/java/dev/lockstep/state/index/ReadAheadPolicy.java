@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 /**
  * Decides whether to ask the kernel to read a block's spilled pages ahead. That overlaps disk reads tenfold, but costs

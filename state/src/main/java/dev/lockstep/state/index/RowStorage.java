@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
@@ -12,7 +12,7 @@ import java.util.List;
  * A dense array of fixed-width rows, addressed by row id. A small array doubles on the C heap. A large one is a list
  * of regions of {@link #REGION_ROW_COUNT} rows each, so it grows without copying.
  */
-final class RowStorage {
+public final class RowStorage {
     private static final int REGION_SHIFT = 18;
     private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
     private static final long MAX_SMALL_BYTES = 1 << 20;
@@ -31,41 +31,41 @@ final class RowStorage {
     private int rowLimit;
     private boolean isSpilled;
 
-    RowStorage(Allocator allocator, int wordCount) {
+    public RowStorage(Allocator allocator, int wordCount) {
         this.allocator = allocator;
         this.wordCount = Math.max(1, wordCount);
         this.rowBytes = (long) this.wordCount * Long.BYTES;
         this.baseAddresses = new long[] {allocator.allocate(capacity * rowBytes)};
     }
 
-    long getAddress(int row) {
+    public long getAddress(int row) {
         return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
     }
 
     /** Returns an exclusive upper bound of all row ids that were ever allocated. */
-    int getRowLimit() {
+    public int getRowLimit() {
         return rowLimit;
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowLimit - freeRows.size();
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return capacity * rowBytes;
     }
 
-    RowBits getLiveRows() {
+    public RowBits getLiveRows() {
         return liveRows;
     }
 
     /** Returns the id that {@link #allocateRow} returns next. */
-    int peekFreeRow() {
+    public int peekFreeRow() {
         return freeRows.isEmpty() ? rowLimit : freeRows.topInt();
     }
 
     /** Returns the id of a zeroed row. */
-    int allocateRow() {
+    public int allocateRow() {
         int row;
         if (freeRows.isEmpty()) {
             if (rowLimit == capacity) {
@@ -85,7 +85,7 @@ final class RowStorage {
     }
 
     /** Like {@link #allocateRow}, for a row that the caller overwrites. */
-    int allocateUninitializedRow() {
+    public int allocateUninitializedRow() {
         if (freeRows.isEmpty()) {
             return allocateRow();
         }
@@ -93,7 +93,7 @@ final class RowStorage {
         return freeRows.popInt();
     }
 
-    void freeRow(int row) {
+    public void freeRow(int row) {
         liveRows.remove(row);
         freeRows.add(row);
     }
@@ -102,7 +102,7 @@ final class RowStorage {
      * Loads a block of rows into the cache, with their misses overlapped, and leaves their addresses in the buffers. A
      * negative id gets some valid address.
      */
-    void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
+    public void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         long[] addresses = buffers.addresses;
         for (int index = from; index < to; index++) {
             int row = rows[index];
@@ -120,7 +120,7 @@ final class RowStorage {
         }
     }
 
-    void free() {
+    public void free() {
         if (regions.isEmpty()) {
             allocator.free(baseAddresses[0]);
         }

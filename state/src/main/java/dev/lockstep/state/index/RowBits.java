@@ -1,46 +1,46 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 import java.util.Arrays;
 
 /** A set of row ids. Unlike a {@link java.util.BitSet}, it can be prefetched, and copied without allocating. */
-final class RowBits {
+public final class RowBits {
     private static final int WORD_SHIFT = 6;
 
     private long[] words = new long[1];
 
     /** Makes room for the ids below {@code rowLimit}, which the other methods require. */
-    void ensureCapacity(int rowLimit) {
+    public void ensureCapacity(int rowLimit) {
         int wordCount = 1 + (rowLimit >>> WORD_SHIFT);
         if (wordCount > words.length) {
             words = Arrays.copyOf(words, wordCount + wordCount / 2);
         }
     }
 
-    boolean contains(int row) {
+    public boolean contains(int row) {
         return (words[row >>> WORD_SHIFT] & (1L << row)) != 0;
     }
 
-    void add(int row) {
+    public void add(int row) {
         words[row >>> WORD_SHIFT] |= 1L << row;
     }
 
-    void remove(int row) {
+    public void remove(int row) {
         words[row >>> WORD_SHIFT] &= ~(1L << row);
     }
 
-    void clear() {
+    public void clear() {
         Arrays.fill(words, 0);
     }
 
     /** Adds all of {@code other}'s ids below {@code rowLimit}. */
-    void addAll(RowBits other, int rowLimit) {
+    public void addAll(RowBits other, int rowLimit) {
         for (int index = 0; index <= rowLimit >>> WORD_SHIFT; index++) {
             words[index] |= other.words[index];
         }
     }
 
     /** Returns the lowest id that is at least {@code fromRow}, or -1. */
-    int findNext(int fromRow) {
+    public int findNext(int fromRow) {
         long mask = -1L << fromRow;
         for (int index = fromRow >>> WORD_SHIFT; index < words.length; index++, mask = -1) {
             if ((words[index] & mask) != 0) {
@@ -51,7 +51,7 @@ final class RowBits {
     }
 
     /** Loads the bits of a block of rows into the cache; a negative id is ignored. */
-    void prefetch(int[] rows, int from, int to, ProbeBuffers buffers) {
+    public void prefetch(int[] rows, int from, int to, ProbeBuffers buffers) {
         if (words.length < ProbeBuffers.MIN_PREFETCH_BYTES / Long.BYTES) {
             return;
         }

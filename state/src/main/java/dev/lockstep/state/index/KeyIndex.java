@@ -1,7 +1,8 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -12,9 +13,9 @@ import java.util.function.IntPredicate;
  * <p>A lookup misses the cache twice, on the slot and on the row. {@link #findBlock} runs each of these steps over a
  * whole block of keys in a loop without unpredictable branches, so that the misses of different keys overlap.
  */
-final class KeyIndex {
+public final class KeyIndex {
     /** The most keys per {@link #findBlock}; their cache lines fit the first-level cache. */
-    static final int BLOCK_SIZE = 256;
+    public static final int BLOCK_SIZE = 256;
 
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
@@ -33,22 +34,23 @@ final class KeyIndex {
      * @param seed differs between tables, because copying one table into another in hash order would otherwise build
      *     one long probe run
      */
-    KeyIndex(StateStore store, RowStorage storage, int width, long seed) {
-        this.slots = new HashIndex(store.getAllocator());
+    public KeyIndex(
+            Allocator allocator, ValuePool pool, ProbeBuffers buffers, RowStorage storage, int width, long seed) {
+        this.slots = new HashIndex(allocator);
         this.storage = storage;
-        this.pool = store.getPool();
-        this.buffers = store.getProbeBuffers();
+        this.pool = pool;
+        this.buffers = buffers;
         this.width = width;
         this.seed = seed;
         this.keyBuffer = new long[width];
         this.probeKey = keyBuffer;
     }
 
-    HashIndex getSlots() {
+    public HashIndex getSlots() {
         return slots;
     }
 
-    int hashKey(long[] key) {
+    public int hashKey(long[] key) {
         long state = seed;
         for (int column = 0; column < width; column++) {
             state = mix(state, key[column]);
@@ -56,18 +58,18 @@ final class KeyIndex {
         return finish(state);
     }
 
-    int hashRow(int row) {
+    public int hashRow(int row) {
         return hashKey(loadKey(row));
     }
 
     /** Returns the row with this key, or -1. */
-    int find(int hash, long[] key) {
+    public int find(int hash, long[] key) {
         probeKey = key;
         return slots.find(hash, matchesProbeKey);
     }
 
     /** Returns the row with this key, or else indexes the key as that of {@code newRow} and returns -1. */
-    int insertIfAbsent(int hash, long[] key, int newRow) {
+    public int insertIfAbsent(int hash, long[] key, int newRow) {
         probeKey = key;
         return slots.insertIfAbsent(hash, newRow, matchesProbeKey);
     }
@@ -76,13 +78,13 @@ final class KeyIndex {
      * Sets {@code rows[from..to)} to a row with each hash, or -1, loads those rows into the cache, and leaves their
      * addresses in the shared buffer.
      */
-    void findCandidates(int[] hashes, int[] rows, int from, int to) {
+    public void findCandidates(int[] hashes, int[] rows, int from, int to) {
         slots.findFirstAll(hashes, rows, from, to, buffers);
         storage.prefetchRows(rows, from, to, buffers);
     }
 
     /** Returns the hashes of a block of rows' keys, in a shared buffer, after loading the rows into the cache. */
-    int[] hashRows(int[] rows, int from, int to) {
+    public int[] hashRows(int[] rows, int from, int to) {
         storage.prefetchRows(rows, from, to, buffers);
         int count = to - from;
         long[] states = buffers.words;
@@ -105,7 +107,7 @@ final class KeyIndex {
     }
 
     /** Returns the key at {@code index} of the columns in a buffer that the next call reuses. */
-    long[] gatherKey(long[][] keyColumns, int index) {
+    public long[] gatherKey(long[][] keyColumns, int index) {
         for (int column = 0; column < width; column++) {
             keyBuffer[column] = keyColumns[column][index];
         }
@@ -113,7 +115,7 @@ final class KeyIndex {
     }
 
     /** Returns the hashes of the keys from {@code from} to {@code to}, in a shared buffer that starts at index 0. */
-    int[] hashBlock(long[][] keyColumns, int from, int to) {
+    public int[] hashBlock(long[][] keyColumns, int from, int to) {
         int count = to - from;
         long[] states = buffers.words;
         Arrays.fill(states, 0, count, seed);
@@ -127,7 +129,7 @@ final class KeyIndex {
     }
 
     /** Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. */
-    int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
+    public int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
         findCandidates(hashes, rows, from, to);
         long[] differences = compareKeys(keyColumns, from, to);
         int absentCount = 0;
@@ -141,7 +143,7 @@ final class KeyIndex {
     }
 
     /** Sets the first {@code count} of {@code rows} to the rows of the keys, or -1. */
-    void findAll(long[][] keyColumns, int count, int[] rows) {
+    public void findAll(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += BLOCK_SIZE) {
             int to = Math.min(count, from + BLOCK_SIZE);
             findBlock(keyColumns, from, to, hashBlock(keyColumns, from, to), rows);

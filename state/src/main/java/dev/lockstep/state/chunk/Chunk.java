@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.chunk;
 
 /**
  * Encoded rows, which are opaque to this module.

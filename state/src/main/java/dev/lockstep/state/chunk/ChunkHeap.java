@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.chunk;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Region;

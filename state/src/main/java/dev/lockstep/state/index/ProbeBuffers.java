@@ -1,17 +1,17 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 import dev.lockstep.state.memory.Memory;
 
 /** Working memory for batched lookups, shared by the tables of one store so that it stays cached. */
-final class ProbeBuffers {
+public final class ProbeBuffers {
     /** Below this size an array is likely to be cached, and prefetching costs more than it saves. */
     static final int MIN_PREFETCH_BYTES = 16 << 10;
 
-    final long[] words = new long[KeyIndex.BLOCK_SIZE];
-    final int[] hashes = new int[KeyIndex.BLOCK_SIZE];
-    final long[] addresses = new long[KeyIndex.BLOCK_SIZE];
-    final int[] insertedRows = new int[KeyIndex.BLOCK_SIZE];
-    final int[] relatedRows = new int[KeyIndex.BLOCK_SIZE];
+    public final long[] words = new long[KeyIndex.BLOCK_SIZE];
+    public final int[] hashes = new int[KeyIndex.BLOCK_SIZE];
+    public final long[] addresses = new long[KeyIndex.BLOCK_SIZE];
+    public final int[] insertedRows = new int[KeyIndex.BLOCK_SIZE];
+    public final int[] relatedRows = new int[KeyIndex.BLOCK_SIZE];
 
     /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
     long prefetchChecksum;
@@ -19,7 +19,7 @@ final class ProbeBuffers {
     private long[] bucketWords = new long[0];
 
     /** Returns an array of at least {@code wordCount} words for a {@link DeltaTable} to rewrite a bucket in. */
-    long[] getBucketWords(int wordCount) {
+    public long[] getBucketWords(int wordCount) {
         if (bucketWords.length < wordCount) {
             bucketWords = new long[wordCount + wordCount / 2];
         }
@@ -31,7 +31,7 @@ final class ProbeBuffers {
      * instruction, so the number of misses in flight is the number of iterations that fit the processor's reorder
      * buffer. That is why the addresses are computed beforehand and this loop does nothing else.
      */
-    void prefetch(int count, long offset) {
+    public void prefetch(int count, long offset) {
         long checksum = 0;
         for (int index = 0; index < count; index++) {
             checksum += Memory.getLong(addresses[index] + offset);
@@ -40,7 +40,7 @@ final class ProbeBuffers {
     }
 
     /** Copies one column of the rows at the first {@code count} addresses. */
-    void gatherWords(int count, int column, long[] target, int targetOffset) {
+    public void gatherWords(int count, int column, long[] target, int targetOffset) {
         for (int index = 0; index < count; index++) {
             target[targetOffset + index] = Memory.getWord(addresses[index], column);
         }

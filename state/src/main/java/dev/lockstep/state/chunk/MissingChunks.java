@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.chunk;
 
 /**
  * The chunks of a log that are in a checkpoint but not loaded yet: those from {@code fromSequence} up to but excluding
@@ -11,7 +11,7 @@ public record MissingChunks(long fromSequence, long toSequence, long minSortKey)
         return fromSequence == toSequence;
     }
 
-    boolean contains(long sequence) {
+    public boolean contains(long sequence) {
         return sequence >= fromSequence && sequence < toSequence;
     }
 }

@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * bits its home slot, so slots are nearly in hash order. The only partition doubles until it fills a huge page. From
  * then on a full partition splits in two, which bounds a pause by the time to rehash 2 MB.
  */
-final class HashIndex {
+public final class HashIndex {
     private static final int MIN_SLOT_BITS = 3;
     private static final int MAX_SLOT_BITS = 18;
     private static final int MAX_DEPTH = 16;
@@ -54,7 +54,7 @@ final class HashIndex {
         createPartition(0, 0);
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return ((long) partitionCount * Long.BYTES) << slotBits;
     }
 
@@ -71,7 +71,7 @@ final class HashIndex {
     }
 
     /** Returns the first row stored under {@code hash} that satisfies {@code predicate}, or -1. */
-    int find(int hash, IntPredicate predicate) {
+    public int find(int hash, IntPredicate predicate) {
         Partition partition = partitions[getDirectoryIndex(hash)];
         for (int slot = getHomeSlot(hash, partition.depth); ; slot = getNextSlot(slot)) {
             long content = Memory.getWord(partition.address, slot);
@@ -93,7 +93,7 @@ final class HashIndex {
     }
 
     /** Loads the hashes' windows into the cache, with the misses overlapped, and leaves their addresses in the buffers. */
-    void prefetchSlots(int[] hashes, int count, ProbeBuffers buffers) {
+    public void prefetchSlots(int[] hashes, int count, ProbeBuffers buffers) {
         long[] addresses = buffers.addresses;
         int lastWindowSlot = (1 << slotBits) - WINDOW_SLOT_COUNT;
         for (int index = 0; index < count; index++) {
@@ -111,7 +111,7 @@ final class HashIndex {
     }
 
     /** Stores {@code row} unless a row under {@code hash} satisfies {@code predicate}; returns that row, or -1. */
-    int insertIfAbsent(int hash, int row, IntPredicate predicate) {
+    public int insertIfAbsent(int hash, int row, IntPredicate predicate) {
         while (partitions[getDirectoryIndex(hash)].remainingCapacity <= 0) {
             grow(hash);
         }
@@ -129,13 +129,13 @@ final class HashIndex {
         }
     }
 
-    void replace(int hash, int oldRow, int newRow) {
+    public void replace(int hash, int oldRow, int newRow) {
         Partition partition = partitions[getDirectoryIndex(hash)];
         Memory.putWord(partition.address, findSlot(partition, hash, oldRow), toContent(hash, newRow));
     }
 
     /** Removes an entry and shifts the rest of its run backward, so that no tombstone is needed. */
-    void remove(int hash, int row) {
+    public void remove(int hash, int row) {
         Partition partition = partitions[getDirectoryIndex(hash)];
         int mask = (1 << slotBits) - 1;
         int hole = findSlot(partition, hash, row);
@@ -154,7 +154,7 @@ final class HashIndex {
     }
 
     /** Visits the rows whose unsigned hash is at least {@code from} and below {@code to}. */
-    void scanRange(long from, long to, IntConsumer consumer) {
+    public void scanRange(long from, long to, IntConsumer consumer) {
         for (long start = from; start < to; ) {
             Partition partition = partitions[getDirectoryIndex((int) start)];
             long end = Math.min(to, (start | (0xFFFFFFFFL >>> partition.depth)) + 1);
@@ -174,7 +174,7 @@ final class HashIndex {
         }
     }
 
-    void free() {
+    public void free() {
         Arrays.stream(partitions).distinct().forEach(this::freePartition);
         partitions = new Partition[0];
         directory = new long[0];

@@ -1,4 +1,4 @@
-package dev.lockstep.state;
+package dev.lockstep.state.index;
 
 import dev.lockstep.state.memory.Memory;
 
@@ -8,33 +8,33 @@ import dev.lockstep.state.memory.Memory;
  * <p>A row's link word is {@code previous << 32 | next}. A head has no previous row, and holds the negated size of its
  * group there instead. The last row's next is -1.
  */
-final class GroupIndex {
+public final class GroupIndex {
     private final KeyIndex heads;
     private final RowStorage storage;
     private final ProbeBuffers buffers;
     private final int linkColumn;
 
-    GroupIndex(StateStore store, RowStorage storage, int groupWidth, int linkColumn, long seed) {
-        this.heads = new KeyIndex(store, storage, groupWidth, seed);
+    public GroupIndex(KeyIndex heads, RowStorage storage, ProbeBuffers buffers, int linkColumn) {
+        this.heads = heads;
         this.storage = storage;
-        this.buffers = store.getProbeBuffers();
+        this.buffers = buffers;
         this.linkColumn = linkColumn;
     }
 
-    KeyIndex getHeads() {
+    public KeyIndex getHeads() {
         return heads;
     }
 
-    int getNext(int row) {
+    public int getNext(int row) {
         return (int) Memory.getWord(storage.getAddress(row), linkColumn);
     }
 
-    int getSize(int head) {
+    public int getSize(int head) {
         return -getPrevious(head);
     }
 
     /** Links new rows, after loading the slots and heads of their groups together. */
-    void linkAll(int[] rows, int count) {
+    public void linkAll(int[] rows, int count) {
         int[] hashes = heads.hashRows(rows, 0, count);
         heads.findCandidates(hashes, buffers.relatedRows, 0, count);
         for (int index = 0; index < count; index++) {
@@ -43,7 +43,7 @@ final class GroupIndex {
     }
 
     /** Makes a new row the head of its group. */
-    void link(int row, int hash) {
+    public void link(int row, int hash) {
         int head = heads.insertIfAbsent(hash, heads.loadKey(row), row);
         if (head < 0) {
             setLinks(row, -1, -1);
@@ -55,7 +55,7 @@ final class GroupIndex {
     }
 
     /** Unlinks a block of rows, after loading their groups' heads and their neighbors together. */
-    void unlinkAll(int[] rows, int from, int to) {
+    public void unlinkAll(int[] rows, int from, int to) {
         int[] related = buffers.relatedRows;
         int[] hashes = heads.hashRows(rows, from, to);
         heads.findCandidates(hashes, related, 0, to - from);
@@ -72,7 +72,7 @@ final class GroupIndex {
         }
     }
 
-    void unlink(int row, int hash) {
+    public void unlink(int row, int hash) {
         int previous = getPrevious(row);
         int next = getNext(row);
         if (previous >= 0) {

@@ -1,7 +1,8 @@
-package dev.lockstep.state;
+package dev.lockstep.state.chunk;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -27,7 +28,6 @@ public final class ChunkLog {
     private static final int COUNTS_WORD = 3;
     private static final long HEADER_BYTES = 4 * Long.BYTES;
 
-    private final StateStore store;
     private final String name;
     private final ChunkHeap heap;
 
@@ -44,13 +44,15 @@ public final class ChunkLog {
     private long firstSequence;
     private int emptyPrefixLength;
     private long rowCount;
+    private long stepTimestamp;
+    private boolean isMarked;
 
     private record Replacement(long timestamp, long sequence, long newAddress) {}
 
-    ChunkLog(StateStore store, String name) {
-        this.store = store;
+    public ChunkLog(Allocator allocator, String name, long timestamp) {
+        this.stepTimestamp = timestamp;
         this.name = name;
-        this.heap = new ChunkHeap(store.getAllocator());
+        this.heap = new ChunkHeap(allocator);
     }
 
     public String getName() {
@@ -89,7 +91,7 @@ public final class ChunkLog {
 
     /** Appends a chunk and returns its sequence number. */
     public long append(Chunk chunk) {
-        sequenceLimitByTimestamp.putIfAbsent(store.getTimestamp(), getSequenceLimit());
+        sequenceLimitByTimestamp.putIfAbsent(stepTimestamp, getSequenceLimit());
         rowCount += chunk.rowCount();
         addresses.add(storeVersion(chunk, 0));
         return getSequenceLimit() - 1;
@@ -125,8 +127,8 @@ public final class ChunkLog {
         rowCount += chunk.rowCount() - readRowCount(oldAddress);
         long newAddress = storeVersion(chunk, oldAddress);
         addresses.set((int) (sequence - firstSequence), newAddress);
-        replacements.add(new Replacement(store.getTimestamp(), sequence, newAddress));
-        if (store.hasCheckpointMark()) {
+        replacements.add(new Replacement(stepTimestamp, sequence, newAddress));
+        if (isMarked) {
             replacedSinceMark.add(sequence);
         }
     }
@@ -153,14 +155,16 @@ public final class ChunkLog {
     }
 
     /** Returns the sequence numbers that were replaced since the last call. */
-    NavigableSet<Long> mark() {
+    public NavigableSet<Long> mark() {
         NavigableSet<Long> replaced = replacedSinceMark;
         replacedSinceMark = new TreeSet<>();
+        isMarked = true;
         return replaced;
     }
 
-    /** Frees the versions that no read at {@code horizon} or later needs. */
-    void compact(long horizon) {
+    /** Starts a step, and frees the versions that no read at {@code horizon} or later needs. */
+    public void beginStep(long timestamp, long horizon) {
+        stepTimestamp = timestamp;
         sequenceLimitByTimestamp.headMap(horizon, true).clear();
         while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
             Replacement replacement = replacements.remove();
@@ -183,7 +187,7 @@ public final class ChunkLog {
         }
     }
 
-    void free() {
+    public void free() {
         addresses.clear();
         heap.freeAll();
     }
@@ -195,7 +199,7 @@ public final class ChunkLog {
     private long storeVersion(Chunk chunk, long previousAddress) {
         byte[] bytes = chunk.bytes();
         long address = heap.allocate(HEADER_BYTES + bytes.length);
-        Memory.putWord(address, TIMESTAMP_WORD, store.getTimestamp());
+        Memory.putWord(address, TIMESTAMP_WORD, stepTimestamp);
         Memory.putWord(address, PREVIOUS_WORD, previousAddress);
         Memory.putWord(address, SORT_KEY_WORD, chunk.sortKey());
         Memory.putWord(address, COUNTS_WORD, (long) chunk.rowCount() << Integer.SIZE | bytes.length);
