@@ -141,6 +141,22 @@ public enum ScalarFunction {
         return !Character.isLetter(getDisplayName().charAt(0));
     }
 
+    /** Returns whether this is one of the four comparisons that test the order of their operands. */
+    public boolean isOrderComparison() {
+        return isComparison() && this != EQUAL && this != NOT_EQUAL;
+    }
+
+    /** Returns the comparison that gives the same result with the operands exchanged. */
+    public ScalarFunction swapOperands() {
+        return switch (this) {
+            case LESS -> GREATER;
+            case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+            case GREATER -> LESS;
+            case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+            default -> this;
+        };
+    }
+
     /** Returns whether this is one of the six binary comparisons. */
     public boolean isComparison() {
         return switch (this) {

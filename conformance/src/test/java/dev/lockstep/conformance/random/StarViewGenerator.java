@@ -69,8 +69,8 @@ final class StarViewGenerator {
         String text = switch (choices.pickNumber(0, 5)) {
             case 0 -> "%s ORDER BY c1 DESC, c0 LIMIT %s".formatted(query, pickConstant("1", "3", "10"));
             case 1 ->
-                "SELECT c0, c1 FROM (SELECT *, row_number() OVER (PARTITION BY c0 ORDER BY c1) AS n FROM (%s) q) r WHERE n <= %s"
-                        .formatted(query, pickConstant("1", "2"));
+                "SELECT c0, c1 FROM (SELECT *, %s() OVER (PARTITION BY c0 ORDER BY c1) AS n FROM (%s) q) r WHERE n <= %s"
+                        .formatted(choices.pickText("row_number", "rank", "dense_rank"), query, pickConstant("1", "2"));
             default -> query;
         };
         boolean hasIntegerKey = !text.matches(".*(kind|code|zone|date_trunc|[<>] 0\\)).* AS c0.*");
@@ -85,6 +85,7 @@ final class StarViewGenerator {
                 "f.kind = " + pickKind(),
                 "f.kind = " + pickKind(),
                 "f.amount < " + pickConstant("0", "10"),
+                "f.amount >= (SELECT avg(balance) FROM items)",
                 "f.kind IN (" + pickKind() + ", 'c')",
                 "f.at + interval " + pickConstant("'30 seconds'", "'2 minutes'") + " > now()"));
         if (choices.isChosen(80)) {
@@ -102,6 +103,7 @@ final class StarViewGenerator {
                 "i.level >= " + pickConstant("1", "3"),
                 "i.balance < " + pickConstant("0", "50"),
                 "i.code IS NOT NULL",
+                "i.balance < ALL (SELECT rate FROM rates WHERE rate > 0)",
                 choices.pickText("", "NOT ") + "EXISTS (SELECT 1 FROM flags x WHERE x.id = i.group_id)"));
         joinGroups("i.group_id");
         if (choices.isChosen(35)) {

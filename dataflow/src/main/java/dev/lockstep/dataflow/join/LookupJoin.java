@@ -50,9 +50,8 @@ public final class LookupJoin extends JoinOperator {
             @Nullable OwnRight ownRight) {
         super(context, join);
         StreamShape shape = context.getInputShape(0);
-        this.left = shape.uniqueKey() == null
-                ? new AppendedSide(context, "left", shape, leftKeys)
-                : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
+        StoredSide thresholdSide = ThresholdSide.tryCreate(context, join);
+        this.left = thresholdSide != null ? thresholdSide : createLeftSide(shape);
         this.leftDelta = shape.uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
         this.right = right;
         this.rightTableColumns = rightTableColumns;
@@ -62,6 +61,12 @@ public final class LookupJoin extends JoinOperator {
                 .filter(column -> residualColumns.get(leftCount + column)
                         || join.outputColumns().contains(leftCount + column))
                 .toArray();
+    }
+
+    private StoredSide createLeftSide(StreamShape shape) {
+        return shape.uniqueKey() == null
+                ? new AppendedSide(context, "left", shape, leftKeys)
+                : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
     }
 
     /** Creates a join that probes a base table, whose column {@code tableColumns[i]} is the right column i. */
@@ -150,7 +155,7 @@ public final class LookupJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
-        left.forEachPair(Batches.projectColumns(rows, rightKeys), (leftChunk, _, rightIndexes) -> {
+        left.forEachAffectedPair(rows, rightKeys, (leftChunk, _, rightIndexes) -> {
             int count = leftChunk.getRowCount();
             Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);
             long[] factors = rightChunk.getWeights();

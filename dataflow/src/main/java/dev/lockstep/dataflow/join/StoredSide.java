@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.join;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Batches;
 
 /** The integral of one input of a join, indexed by the join key. */
 interface StoredSide {
@@ -16,4 +17,9 @@ interface StoredSide {
      * are paired with each stored row in turn, so that an update yields updates.
      */
     void forEachPair(Batch probeKeys, PairConsumer consumer);
+
+    /** Pairs a chunk of the other side's delta as {@link #forEachPair} does, but may omit pairs whose effects cancel. */
+    default void forEachAffectedPair(Batch rightRows, int[] rightKeys, PairConsumer consumer) {
+        forEachPair(Batches.projectColumns(rightRows, rightKeys), consumer);
+    }
 }

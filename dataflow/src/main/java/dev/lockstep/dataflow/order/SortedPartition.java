@@ -56,9 +56,9 @@ final class SortedPartition {
         return low;
     }
 
-    /** Returns the index of the first copy of {@code row}, or where it would be inserted. */
-    int findRow(long[] row) {
-        return findFirstIndex(index -> ordering.compare(rows.get(index), row) >= 0);
+    /** Returns the index after the last copy of {@code row}, or where it would be inserted. */
+    int findRowEnd(long[] row) {
+        return findFirstIndex(index -> ordering.compare(rows.get(index), row) > 0);
     }
 
     boolean isFirstPeer(int index) {
@@ -80,8 +80,9 @@ final class SortedPartition {
 
     /** Applies sorted changes by rewriting the rows from the first change on. */
     void applyChanges(List<Change> changes) {
-        int[] indexes =
-                changes.stream().mapToInt(change -> findRow(change.row())).toArray();
+        int[] indexes = changes.stream()
+                .mapToInt(change -> findRowEnd(change.row()) - (int) Math.max(0, -change.weight()))
+                .toArray();
         int first = indexes[0];
         List<long[]> tail = new ArrayList<>(rows.subList(first, rows.size()));
         rows.subList(first, rows.size()).clear();

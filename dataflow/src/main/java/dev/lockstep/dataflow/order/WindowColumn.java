@@ -48,18 +48,34 @@ final class WindowColumn {
         return switch (call.function()) {
             case ROW_NUMBER, RANK, DENSE_RANK, LAG -> index;
             case LEAD -> Math.max(0, index - distance);
-            default -> Math.min(index, rows.findFirstIndex(row -> bounds.findEnd(rows, row) >= index));
+            default ->
+                keepsFirstValue(index)
+                        ? index
+                        : Math.min(index, rows.findFirstIndex(row -> bounds.findEnd(rows, row) >= index));
         };
     }
 
-    /** Returns an exclusive upper bound of the rows whose result depends on a change just before {@code index}. */
-    int findAffectedEnd(SortedPartition rows, int index) {
+    /** Returns an exclusive upper bound of the rows whose result depends on a change from {@code startIndex} up to {@code index}. */
+    int findAffectedEnd(SortedPartition rows, int startIndex, int index) {
         return switch (call.function()) {
             case ROW_NUMBER, RANK, DENSE_RANK -> rows.getSize();
             case LEAD -> index;
             case LAG -> Math.min(rows.getSize(), index + distance);
-            default -> Math.max(index, rows.findFirstIndex(row -> bounds.findStart(rows, row) > index));
+            default ->
+                keepsFirstValue(startIndex)
+                        ? index
+                        : Math.max(index, rows.findFirstIndex(row -> bounds.findStart(rows, row) > index));
         };
+    }
+
+    /** Returns whether the result is the partition's first value for every row, and a change at {@code index} keeps it. */
+    private boolean keepsFirstValue(int index) {
+        WindowFrame.Bound end = call.frame().end();
+        return call.function() == WindowFunction.FIRST_VALUE
+                && index > 0
+                && bounds.startsAtFirstRow()
+                && (end instanceof WindowFrame.Unbounded
+                        || (end instanceof WindowFrame.Offset(long offset) && offset >= 0));
     }
 
     /** Returns a function from row index to result, to be called with consecutive indexes that start at {@code from}. */

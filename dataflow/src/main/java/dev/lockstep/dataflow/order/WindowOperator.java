@@ -94,13 +94,14 @@ public final class WindowOperator extends PartitionOperator<SortedPartition> {
         List<Range> ranges = new ArrayList<>();
         for (SortedPartition.Change change : changes) {
             int growth = Math.toIntExact(change.weight());
-            int index = rows.findRow(change.row());
-            int endIndex = index + Math.max(0, -growth);
+            // Copies are interchangeable, so changing the last ones leaves the results of the others as they are.
+            int endIndex = rows.findRowEnd(change.row());
+            int index = endIndex - Math.max(0, -growth);
             int from = index;
             int to = endIndex;
             for (WindowColumn function : functions) {
                 from = Math.min(from, function.findFirstAffected(rows, index));
-                to = Math.max(to, function.findAffectedEnd(rows, endIndex));
+                to = Math.max(to, function.findAffectedEnd(rows, index, endIndex));
             }
             if (!ranges.isEmpty() && from <= ranges.getLast().to()) {
                 Range last = ranges.removeLast();

@@ -85,6 +85,13 @@ public final class Arrangement {
         return words;
     }
 
+    /** Returns a scratch array with the stored row, or ABSENT, for each row of a chunk of a stream without a unique key. */
+    public int[] findRows(Batch chunk) {
+        int[] rows = scratch.allocateIndexes();
+        table.findAll(Batches.projectColumns(chunk, storedColumns).getColumns(), chunk.getRowCount(), rows);
+        return rows;
+    }
+
     /** Returns the stored rows {@code rows[0..count)} as a scratch chunk of the stream. */
     public Batch readRows(int[] rows, int count) {
         Batch chunk = scratch.allocateBatch(tableColumns.length);

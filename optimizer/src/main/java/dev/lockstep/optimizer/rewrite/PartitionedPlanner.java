@@ -1,17 +1,23 @@
 package dev.lockstep.optimizer.rewrite;
 
 import com.google.common.math.LongMath;
+import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.logical.WindowCall;
+import dev.lockstep.plan.logical.WindowFunction;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
 import java.util.Objects;
@@ -79,13 +85,19 @@ final class PartitionedPlanner {
                 .filter(predicate -> !rankPredicates.contains(predicate))
                 .toList();
         List<Expression> outputs = Scalars.mapAll(columns, Scalars.createColumns(0, window.getColumnTypes())::get);
-        if (columns.stream().allMatch(column -> column < window.input().getColumnCount())) {
+        boolean admitsPeers =
+                !rankPredicates.isEmpty() && window.calls().getFirst().function() != WindowFunction.ROW_NUMBER;
+        if (!admitsPeers
+                && columns.stream().allMatch(column -> column < window.input().getColumnCount())) {
             LogicalPlan input = rankPredicates.isEmpty()
                     ? window.input()
                     : limitRanks(window, range.first() - 1, range.getRowCount());
             return inputPlanner.select(input, inputPredicates, outputs, UNLIMITED);
         }
-        LogicalPlan input = rankPredicates.isEmpty() ? window.input() : limitRanks(window, 0, range.last());
+        LogicalPlan input = window.input();
+        if (!rankPredicates.isEmpty()) {
+            input = admitsPeers ? limitPeerRanks(window, range.last()) : limitRanks(window, 0, range.last());
+        }
         return planWindowCalls(
                 new LogicalPlan.Window(input, window.partitionKeys(), window.ordering(), window.calls()),
                 inputPredicates,
@@ -97,6 +109,41 @@ final class PartitionedPlanner {
         return new LogicalPlan.TopK(window.input(), window.partitionKeys(), window.ordering(), offset, limit);
     }
 
+    /**
+     * Returns the input rows whose {@code rank()} or {@code dense_rank()} is at most {@code lastRank}: the peers of the first
+     * that many rows, or distinct sort keys, of each partition.
+     */
+    private static LogicalPlan limitPeerRanks(LogicalPlan.Window window, long lastRank) {
+        List<Expression> keys =
+                Scalars.mapAll(listColumns(List.of(), window.partitionKeys(), window.ordering()), Calls::normalizeKey)
+                        .stream()
+                        .distinct()
+                        .toList();
+        if (keys.isEmpty()) {
+            return window.input();
+        }
+        boolean isDense = window.calls().getFirst().function() == WindowFunction.DENSE_RANK;
+        LogicalPlan candidates = isDense
+                ? new LogicalPlan.Aggregate(window.input(), keys, List.of())
+                : new LogicalPlan.Project(window.input(), keys);
+        UnaryOperator<Expression> findKey =
+                key -> new Expression.ColumnReference(keys.indexOf(Calls.normalizeKey(key)), key.type());
+        LogicalPlan leaders = new LogicalPlan.TopK(
+                candidates,
+                Scalars.mapAll(window.partitionKeys(), findKey),
+                Scalars.mapAll(window.ordering(), key -> key.mapExpression(findKey)),
+                0,
+                lastRank);
+        int inputCount = window.input().getColumnCount();
+        List<Expression> matches = Scalars.mapAll(
+                keys,
+                key -> new Expression.Call(
+                        ScalarFunction.IS_NOT_DISTINCT_FROM,
+                        List.of(key, new Expression.ColumnReference(inputCount + keys.indexOf(key), key.type())),
+                        DataType.BOOLEAN));
+        return new LogicalPlan.Join(JoinKind.SEMI, window.input(), leaders, Expressions.and(matches));
+    }
+
     private Relation planWindowCalls(
             LogicalPlan.Window window,
             List<Expression> inputPredicates,
@@ -104,8 +151,10 @@ final class PartitionedPlanner {
             List<Expression> outputs) {
         int inputCount = window.input().getColumnCount();
         List<Expression> allColumns = Scalars.createColumns(0, window.getColumnTypes());
-        List<Integer> usedColumns =
-                Scalars.getColumns(Scalars.concatenate(outputs, LogicalPlans.getExpressions(window)), 0);
+        List<Integer> usedColumns = Scalars.getColumns(
+                Scalars.concatenate(
+                        Scalars.concatenate(outputs, outputPredicates), LogicalPlans.getExpressions(window)),
+                0);
         List<Expression> columns = listColumns(
                 usedColumns.stream()
                         .filter(column -> column < inputCount)

@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.rewrite;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
@@ -9,14 +11,17 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.WindowFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a window's only call, {@code row_number()}, that predicates admit: {@code first} through {@code last}. */
+/** The values of a window's only call, a ranking function, that predicates admit: {@code first} through {@code last}. */
 record RankRange(long first, long last) {
+    private static final ImmutableSet<WindowFunction> RANKING_FUNCTIONS =
+            Sets.immutableEnumSet(WindowFunction.ROW_NUMBER, WindowFunction.RANK, WindowFunction.DENSE_RANK);
+
     static final RankRange ALL = new RankRange(1, LogicalPlan.TopK.UNLIMITED);
 
     /** Returns the range that {@code predicate} admits, or null if it is not an upper bound on the row number. */
     static @Nullable RankRange match(LogicalPlan.Window window, Expression predicate) {
         if (window.calls().size() != 1
-                || window.calls().getFirst().function() != WindowFunction.ROW_NUMBER
+                || !RANKING_FUNCTIONS.contains(window.calls().getFirst().function())
                 || !(predicate instanceof Call call)
                 || !call.function().isComparison()
                 || !(call.arguments().getFirst() instanceof ColumnReference column)

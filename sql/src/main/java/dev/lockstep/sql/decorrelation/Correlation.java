@@ -1,10 +1,7 @@
 package dev.lockstep.sql.decorrelation;
 
-import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
-import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.Collections;
@@ -13,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The variables that a subplan takes from one outer query, and the nodes of the subplan that depend on them. */
 final class Correlation {
@@ -52,15 +48,5 @@ final class Correlation {
             int index = variables.indexOf(reference);
             return index < 0 ? reference : values.get(index);
         });
-    }
-
-    /** Returns conditions that pair up identical values: NULL matches NULL, and 1.0 does not match 1.00. */
-    static List<Expression> matchIdentical(List<Expression> left, List<Expression> right) {
-        return IntStream.range(0, left.size())
-                .<Expression>mapToObj(index -> new Call(
-                        ScalarFunction.IS_NOT_DISTINCT_FROM,
-                        List.of(left.get(index), right.get(index)),
-                        DataType.BOOLEAN))
-                .toList();
     }
 }

@@ -6,20 +6,14 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Coalesce;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
-import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Join;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
-import dev.lockstep.plan.logical.LogicalPlans;
-import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.plan.logical.LogicalPlan.TopK;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A join whose right side is evaluated for each row of the left side, expressed with ordinary joins. Filters and
@@ -28,13 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DependentJoin {
     private final LogicalPlan outer;
+    private final LogicalPlan domainSource;
+    private final Map<Expression, Integer> positions;
     private final LogicalPlan subplan;
     private final Correlation correlation;
     private final List<Expression> bindings;
     private final DomainPushdown pushdown;
-
-    /** The rows of {@code input} that satisfy {@code conjuncts}, projected to {@code outputs}. */
-    private record Selection(LogicalPlan input, List<Expression> conjuncts, List<Expression> outputs) {}
 
     /**
      * Prepares a join of {@code outer} with {@code subplan}.
@@ -46,6 +39,8 @@ public final class DependentJoin {
     public DependentJoin(
             LogicalPlan outer, LogicalPlan domainSource, Map<Expression, Integer> positions, LogicalPlan subplan) {
         this.outer = outer;
+        this.domainSource = domainSource;
+        this.positions = positions;
         this.subplan = subplan;
         this.correlation = new Correlation(subplan, positions::containsKey);
         List<Integer> indexes = correlation.getVariables().stream()
@@ -57,28 +52,29 @@ public final class DependentJoin {
                 correlation, new Aggregate(hasAllBindings ? domainSource : outer, bindings, List.of()));
     }
 
-    public boolean isCorrelated() {
-        return !bindings.isEmpty();
-    }
-
     /** Returns the join of any kind but FULL, with the columns that an ordinary join of that kind has. */
     public LogicalPlan join(JoinKind kind) {
-        return kind == JoinKind.INNER ? joinInner(subplan) : joinNode(kind, subplan);
+        return switch (kind) {
+            case INNER -> joinInner(subplan);
+            case SEMI, ANTI -> joinExistence(kind);
+            case LEFT -> joinRows(kind, subplan);
+            case FULL -> throw new IllegalArgumentException("a dependent join cannot have kind=FULL");
+        };
     }
 
     /** Returns the outer rows with one more column that tells whether the subplan has a row. */
     public LogicalPlan markExistence() {
-        if (!isCorrelated()) {
-            LogicalPlan count = new Aggregate(subplan, List.of(), List.of(AggregateCall.countRows()));
-            Expression exists =
-                    Calls.bind(ScalarFunction.GREATER, Plans.getColumns(count).getFirst(), Plans.createBigint(0));
-            return new Join(JoinKind.INNER, outer, new Project(count, List.of(exists)), Expressions.TRUE);
+        LogicalPlan joined;
+        if (bindings.isEmpty()) {
+            LogicalPlan mark = new TopK(new Project(subplan, List.of(Expressions.TRUE)), List.of(), List.of(), 0, 1);
+            joined = new Join(JoinKind.LEFT, outer, mark, Expressions.TRUE);
+        } else {
+            LogicalPlan rewritten = pushdown.rewrite(subplan);
+            LogicalPlan matches = new Aggregate(rewritten, pushdown.getBindingColumns(rewritten), List.of());
+            LogicalPlan marks =
+                    new Project(matches, Plans.concatenate(List.of(Expressions.TRUE), Plans.getColumns(matches)));
+            joined = pushdown.joinOnBindings(JoinKind.LEFT, outer, bindings, marks);
         }
-        LogicalPlan rewritten = pushdown.rewrite(subplan);
-        LogicalPlan matches = new Aggregate(rewritten, pushdown.getBindingColumns(rewritten), List.of());
-        LogicalPlan marks =
-                new Project(matches, Plans.concatenate(List.of(Expressions.TRUE), Plans.getColumns(matches)));
-        LogicalPlan joined = pushdown.joinOnBindings(JoinKind.LEFT, outer, bindings, marks);
         List<Expression> columns = Plans.getColumns(joined);
         columns.add(new Coalesce(List.of(columns.removeLast(), Expressions.FALSE), DataType.BOOLEAN));
         return new Project(joined, columns);
@@ -95,39 +91,38 @@ public final class DependentJoin {
                 && aggregate.groupKeys().isEmpty()) {
             return pushdown.joinGlobalAggregate(outer, bindings, aggregate);
         }
-        return joinNode(JoinKind.INNER, node);
+        return joinRows(JoinKind.INNER, node);
     }
 
-    private LogicalPlan joinNode(JoinKind kind, LogicalPlan node) {
-        Selection selection = extractSelection(node);
-        if (selection == null
+    private LogicalPlan joinRows(JoinKind kind, LogicalPlan node) {
+        Selection selection = Selection.extract(node, correlation);
+        if (correlation.isCorrelated(selection.input())
                 || (kind == JoinKind.LEFT && !selection.outputs().stream().allMatch(Variables::isInputColumn))) {
             return pushdown.joinOnBindings(kind, outer, bindings, pushdown.rewrite(node));
         }
-        LogicalPlan join = new Join(kind, outer, selection.input(), bindToJoin(Expressions.and(selection.conjuncts())));
-        return kind.hasRightColumns() ? projectOutputs(join, selection.outputs()) : join;
+        return projectOutputs(joinSelection(kind, selection), selection.outputs());
     }
 
-    private @Nullable Selection extractSelection(LogicalPlan node) {
-        if (!correlation.isCorrelated(node)) {
-            return new Selection(node, List.of(), Plans.getColumns(node));
+    private LogicalPlan joinExistence(JoinKind kind) {
+        Selection selection = Selection.extract(subplan, correlation);
+        if (!correlation.isCorrelated(selection.input())) {
+            return joinSelection(kind, selection.reduceToExtremum(correlation));
+        } else if (selection.rejectsEmptyAggregate()) {
+            return new DependentJoin(outer, domainSource, positions, selection.input())
+                    .joinNonemptyGroups(kind, bindToJoin(Expressions.and(selection.conjuncts())));
         }
-        Selection below = node instanceof Project || node instanceof Filter
-                ? extractSelection(node.getInputs().getFirst())
-                : null;
-        if (below == null) {
-            return null;
-        }
-        List<Expression> expressions = LogicalPlans.getExpressions(node).stream()
-                .map(expression -> SqlLimits.checkExpressionSize(Variables.replaceReferences(
-                        expression,
-                        reference -> Variables.isVariable(reference)
-                                ? reference
-                                : below.outputs().get(reference.index()))))
-                .toList();
-        return node instanceof Project
-                ? new Selection(below.input(), below.conjuncts(), expressions)
-                : new Selection(below.input(), Plans.concatenate(below.conjuncts(), expressions), below.outputs());
+        return pushdown.joinOnBindings(kind, outer, bindings, pushdown.rewrite(subplan));
+    }
+
+    /** Joins with the subplan, which is a global aggregate, under the bindings for which it has input rows. */
+    private LogicalPlan joinNonemptyGroups(JoinKind kind, Expression condition) {
+        LogicalPlan groups = pushdown.rewriteNonemptyGroups((Aggregate) subplan);
+        return new Join(
+                kind, outer, groups, Expressions.and(pushdown.matchBindings(outer, bindings, groups), condition));
+    }
+
+    private LogicalPlan joinSelection(JoinKind kind, Selection selection) {
+        return new Join(kind, outer, selection.input(), bindToJoin(Expressions.and(selection.conjuncts())));
     }
 
     private LogicalPlan projectOutputs(LogicalPlan join, List<Expression> outputs) {

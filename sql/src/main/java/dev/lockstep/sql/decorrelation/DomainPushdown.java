@@ -88,11 +88,14 @@ final class DomainPushdown {
 
     /** Joins {@code outer} with a rewritten node on {@code bindings}, and drops the node's binding columns. */
     LogicalPlan joinOnBindings(JoinKind kind, LogicalPlan outer, List<Expression> bindings, LogicalPlan rewritten) {
-        List<Expression> innerBindings =
-                getBindingColumns(new Join(JoinKind.INNER, outer, rewritten, Expressions.TRUE));
-        LogicalPlan join =
-                new Join(kind, outer, rewritten, Expressions.and(Correlation.matchIdentical(bindings, innerBindings)));
+        LogicalPlan join = new Join(kind, outer, rewritten, matchBindings(outer, bindings, rewritten));
         return kind.hasRightColumns() ? Plans.keepLeadingColumns(join, join.getColumnCount() - variableCount) : join;
+    }
+
+    /** Returns the condition that joins {@code outer} with a rewritten node on {@code bindings}. */
+    Expression matchBindings(LogicalPlan outer, List<Expression> bindings, LogicalPlan rewritten) {
+        return Expressions.and(Plans.matchIdentical(
+                bindings, getBindingColumns(new Join(JoinKind.INNER, outer, rewritten, Expressions.TRUE))));
     }
 
     List<Expression> getBindingColumns(LogicalPlan rewritten) {
@@ -187,7 +190,7 @@ final class DomainPushdown {
         conjuncts.add(correlation.substitute(
                 join.condition(), bindings, index -> index < leftCount ? index : index - leftCount + rightStart));
         if (bindsLeft && bindsRight) {
-            conjuncts.addAll(Correlation.matchIdentical(bindings, getBindingColumns(product)));
+            conjuncts.addAll(Plans.matchIdentical(bindings, getBindingColumns(product)));
         }
         LogicalPlan rewritten = new Join(join.kind(), left, right, Expressions.and(conjuncts));
         if (!join.kind().hasRightColumns()) {

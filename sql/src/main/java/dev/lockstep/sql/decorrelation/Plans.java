@@ -115,4 +115,14 @@ public final class Plans {
     public static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
         return Stream.<T>concat(first.stream(), second.stream()).toList();
     }
+
+    /** Returns conditions that pair up identical values: NULL matches NULL, and 1.0 does not match 1.00. */
+    public static List<Expression> matchIdentical(List<Expression> left, List<Expression> right) {
+        return IntStream.range(0, left.size())
+                .<Expression>mapToObj(index -> new Call(
+                        ScalarFunction.IS_NOT_DISTINCT_FROM,
+                        List.of(left.get(index), right.get(index)),
+                        DataType.BOOLEAN))
+                .toList();
+    }
 }

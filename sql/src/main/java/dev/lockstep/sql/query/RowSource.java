@@ -1,14 +1,18 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.sql.decorrelation.DependentJoin;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
@@ -21,6 +25,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -127,7 +132,7 @@ final class RowSource {
         List<Expression> remaining = new ArrayList<>();
         for (Expression conjunct : bySubqueryUse.getOrDefault(true, List.of())) {
             for (Expression simplified : Expressions.splitConjuncts(TwoValuedLogic.simplify(conjunct))) {
-                if (!tryJoinExistence(simplified)) {
+                if (!tryJoinExistence(simplified) && !tryJoinThreshold(simplified)) {
                     remaining.add(simplified);
                 }
             }
@@ -162,6 +167,32 @@ final class RowSource {
             return true;
         }
         return false;
+    }
+
+    /** An inequality with one scalar subquery becomes a semi join, whose work follows the rows that cross the threshold. */
+    private boolean tryJoinThreshold(Expression conjunct) {
+        List<ColumnReference> subqueries = Variables.collect(List.of(conjunct)).stream()
+                .filter(this::isPendingSubquery)
+                .toList();
+        if (!(conjunct instanceof Call call && call.function().isOrderComparison())
+                || subqueries.size() != 1
+                || !(context.getDefinition(subqueries.getFirst()) instanceof SubqueryValue subquery)) {
+            return false;
+        }
+        Expression value = Plans.getColumns(subquery.plan()).getFirst();
+        UnaryOperator<Expression> substitute = result -> Variables.replaceReferences(
+                conjunct, reference -> reference.equals(subqueries.getFirst()) ? result : reference);
+        boolean needsRow = subquery.joinKind() == JoinKind.INNER
+                || ConstantFolder.fold(substitute.apply(new Literal(null, value.type())))
+                        .equals(new Literal(null, DataType.BOOLEAN));
+        boolean readsComputedGroupKey = isGrouped
+                && Expressions.containsNode(
+                        conjunct, node -> !(node instanceof ColumnReference) && positions.containsKey(node));
+        if (!needsRow || readsComputedGroupKey || Expressions.containsNow(conjunct)) {
+            return false;
+        }
+        plan = prepareJoin(new Filter(subquery.plan(), substitute.apply(value))).join(JoinKind.SEMI);
+        return true;
     }
 
     private void provideVariable(ColumnReference variable) {

@@ -114,11 +114,7 @@ final class SelectBinder {
         level.getWindows().forEach((order, calls) -> {
             Window lowered = (Window) LogicalPlans.mapExpressions(createWindow(order), rows::lower);
             rows.extend(
-                    new Window(
-                            rows.getPlan(),
-                            Plans.normalizeKeys(lowered.partitionKeys()),
-                            lowered.ordering(),
-                            lowered.calls()),
+                    WindowPlans.create(rows.getPlan(), lowered.partitionKeys(), lowered.ordering(), lowered.calls()),
                     calls.values());
         });
     }
