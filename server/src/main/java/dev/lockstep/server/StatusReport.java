@@ -56,6 +56,8 @@ public final class StatusReport {
         } catch (LockstepException failure) {
             report.clusterFields.put("error", failure.getMessage());
         }
+        // The sequencers remember removed nodes for a while.
+        report.nodesByAddress.values().removeIf(fields -> !fields.containsKey("pid"));
         report.clusterFields.putIfAbsent("is_serving", false);
         return report;
     }
