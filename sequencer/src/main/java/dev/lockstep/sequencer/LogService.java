@@ -1,13 +1,18 @@
 package dev.lockstep.sequencer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.LogNode;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** The entry point of a log process: a {@link LogNode} that gets its membership and garbage fence from the sequencers. */
 public final class LogService {
@@ -15,10 +20,13 @@ public final class LogService {
     public static final String DRAINED_ATTRIBUTE = "drained";
 
     private static final Duration FENCE_INTERVAL = Duration.ofSeconds(2);
+    private static final long FENCE_BLOBS_PER_MILLI = 50;
+    private static final String IDENTITY_PREFIX = "cluster-";
 
     private final Environment environment;
     private final SequencerClient client;
     private final LogNode node;
+    private long verifiedFirstTimestamp;
 
     /** Starts the node. Call it on the event loop. */
     public LogService(Messenger messenger, List<Address> sequencers, NodeDescriptor descriptor) {
@@ -48,12 +56,48 @@ public final class LogService {
     }
 
     private void fetchFence() {
+        CompletableFuture<GarbageFence> fence = client.getGarbageFence()
+                .thenCompose(response ->
+                        checkClusterIdentity(response.firstTimestamp()).thenApply(_ -> response.fence()));
         environment.whenComplete(
-                client.getGarbageFence(),
-                fence -> {
-                    node.collectGarbage(fence);
-                    environment.getScheduler().schedule(FENCE_INTERVAL, this::fetchFence);
-                },
-                _ -> fetchFence());
+                fence, this::applyFence, _ -> environment.getScheduler().schedule(FENCE_INTERVAL, this::fetchFence));
+    }
+
+    /** A large fence is fetched less often, so that all log nodes together put a bounded load on the leader. */
+    private void applyFence(GarbageFence fence) {
+        node.collectGarbage(fence);
+        long blobCount =
+                (long) fence.pinnedBlobs().size() + fence.releasedBlobs().size();
+        long delayMillis = blobCount
+                * client.getLogClient().getPlacement().getView().members().size()
+                / FENCE_BLOBS_PER_MILLI;
+        environment.getScheduler().schedule(FENCE_INTERVAL.plusMillis(delayMillis), this::fetchFence);
+    }
+
+    /**
+     * Halts if the data directory belongs to another cluster, whose blobs this one's fence would delete. The identity is
+     * the name of an empty file.
+     */
+    private CompletableFuture<Void> checkClusterIdentity(long firstTimestamp) {
+        if (firstTimestamp == verifiedFirstTimestamp || firstTimestamp == 0) {
+            return completedFuture(null);
+        }
+        Disk disk = environment.getDisk();
+        String expectedName = IDENTITY_PREFIX + firstTimestamp;
+        return disk.listFiles(IDENTITY_PREFIX)
+                .thenCompose(files -> {
+                    if (files.isEmpty()) {
+                        return disk.replace(expectedName, new byte[0]);
+                    }
+                    if (!files.getFirst().name().equals(expectedName)) {
+                        IllegalStateException mismatch = new IllegalStateException(
+                                "the data directory belongs to %s, but the sequencers are those of %s; check their data directories"
+                                        .formatted(files.getFirst().name(), expectedName));
+                        environment.halt(mismatch);
+                        throw mismatch;
+                    }
+                    return completedFuture(null);
+                })
+                .thenRun(() -> verifiedFirstTimestamp = firstTimestamp);
     }
 }

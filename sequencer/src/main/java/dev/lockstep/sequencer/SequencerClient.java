@@ -1,11 +1,11 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.CatalogRequest;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
@@ -176,7 +176,7 @@ public final class SequencerClient {
                 .thenAccept(_ -> {});
     }
 
-    CompletableFuture<GarbageFence> getGarbageFence() {
+    CompletableFuture<FenceResponse> getGarbageFence() {
         return channel.call(SequencerProtocol.GET_GARBAGE_FENCE, Empty::new, Policy.BACKGROUND);
     }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobId;
@@ -76,6 +77,19 @@ class LogLifecycleTest {
         leaving.kill();
 
         assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
+    }
+
+    @Test
+    void refusesToServeAnotherClusterFromTheSameDirectory() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        cluster.simulation.getNodes().forEach(SimulatedNode::kill);
+        cluster.sequencerMachines.forEach(machine -> machine.getDisk().wipe());
+
+        cluster.simulation.getNodes().forEach(SimulatedNode::start);
+
+        assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(5)))
+                .hasMessageContaining("the data directory belongs to cluster-");
     }
 
     private static List<BlobId> writePinnedBlobs(TestCluster cluster) {

@@ -1,14 +1,18 @@
 package dev.lockstep.sequencer.leader;
 
+import dev.lockstep.transport.Clock;
 import java.time.Duration;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Decides when the next timestamp is due, from the work that waits and the workers' progress.
  *
- * <p>While the workers keep up, timestamps follow at the configured interval. While they lag, input collects into
- * fewer and larger timestamps, up to a bounded backlog; after that it waits, and the clients refuse new submissions.
+ * <p>While the workers keep up, timestamps follow at the configured interval. When a step takes longer, the next
+ * timestamp is issued shortly before that step should end, so input collects into larger timestamps and not into a
+ * queue. While the workers stall, input is still saved, up to a bounded backlog; after that it waits, and the clients
+ * refuse new submissions.
  */
 final class Pacer {
     /** No timestamp is due until work arrives or the workers advance. */
@@ -16,20 +20,27 @@ final class Pacer {
 
     static final long MAX_TIMESTAMP_BYTES = 16 << 20;
 
-    private static final int PIPELINE_DEPTH = 2;
+    private static final int STEP_PERCENT_BEFORE_NEXT = 75;
     private static final int MAX_BACKLOG_COUNT = 64;
     private static final long MAX_BACKLOG_BYTES = 2 * MAX_TIMESTAMP_BYTES;
     private static final long IDLE_INTERVAL_MILLIS = 100;
-    private static final long LAGGING_INTERVAL_MILLIS = 200;
+    private static final long STALL_MILLIS = 1_000;
+    private static final long STALLED_DELAY_MILLIS = 200;
     private static final long MIN_CATCH_UP_STEP_MILLIS = 2_000;
     private static final long MAX_CATCH_UP_STEP_MILLIS = 60_000;
     private static final int CATCH_UP_DIVISOR = 16;
 
+    private final Clock clock;
     private final long intervalMillis;
     private final NavigableMap<Long, Long> backlogBytesByTimestamp = new TreeMap<>();
+    private long lastIssueMillis;
+    private long stepStartMillis;
+    private long stepMillis;
 
-    Pacer(Duration interval) {
+    Pacer(Clock clock, Duration interval) {
+        this.clock = clock;
         this.intervalMillis = interval.toMillis();
+        this.lastIssueMillis = clock.getMonotonicMillis() - intervalMillis;
     }
 
     /**
@@ -50,12 +61,27 @@ final class Pacer {
         return wallMillis - latestTimestamp > MIN_CATCH_UP_STEP_MILLIS;
     }
 
-    void addTimestamp(long timestamp, long inputBytes) {
+    long getLastIssueMillis() {
+        return lastIssueMillis;
+    }
+
+    void recordIssue() {
+        lastIssueMillis = clock.getMonotonicMillis();
+    }
+
+    void recordCommit(long timestamp, long inputBytes) {
+        stepStartMillis = backlogBytesByTimestamp.isEmpty() ? lastIssueMillis : stepStartMillis;
         backlogBytesByTimestamp.put(timestamp, inputBytes);
     }
 
     void recordProgress(long completedTimestamp) {
-        backlogBytesByTimestamp.headMap(completedTimestamp, true).clear();
+        Map<Long, Long> completed = backlogBytesByTimestamp.headMap(completedTimestamp, true);
+        if (!completed.isEmpty()) {
+            long nowMillis = clock.getMonotonicMillis();
+            stepMillis = (stepMillis + Math.min(nowMillis - stepStartMillis, STALL_MILLIS) / completed.size()) / 2;
+            stepStartMillis = nowMillis;
+            completed.clear();
+        }
     }
 
     boolean isBacklogFull() {
@@ -66,11 +92,13 @@ final class Pacer {
                         >= MAX_BACKLOG_BYTES;
     }
 
-    /** Returns the time from the previous timestamp to the next, or {@link #NEVER}. */
-    long getIntervalMillis(boolean hasWork, boolean isCatchingUp) {
-        if (backlogBytesByTimestamp.size() >= PIPELINE_DEPTH) {
-            return hasWork ? Math.max(intervalMillis, LAGGING_INTERVAL_MILLIS) : NEVER;
-        }
-        return hasWork || isCatchingUp ? intervalMillis : Math.max(intervalMillis, IDLE_INTERVAL_MILLIS);
+    /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
+    long getDueMillis(boolean hasWork, boolean isCatchingUp) {
+        long dueMillis = lastIssueMillis + Math.max(intervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
+        return switch (backlogBytesByTimestamp.size()) {
+            case 0 -> dueMillis;
+            case 1 -> Math.max(dueMillis, stepStartMillis + stepMillis * STEP_PERCENT_BEFORE_NEXT / 100);
+            default -> hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
+        };
     }
 }

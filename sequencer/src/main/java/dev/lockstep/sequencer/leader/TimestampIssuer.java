@@ -38,7 +38,7 @@ public final class TimestampIssuer {
     private final int term;
     private boolean isCheckpointRequested;
     private boolean isCommitting;
-    private long lastIssueMillis;
+
     private long timerDueMillis = Pacer.NEVER;
     private Cancellable timer = () -> {};
 
@@ -54,10 +54,8 @@ public final class TimestampIssuer {
         this.state = state;
         this.followers = followers;
         this.submissions = new SubmissionQueue(state, environment.getClock());
-        this.pacer = new Pacer(configuration.timestampInterval());
+        this.pacer = new Pacer(environment.getClock(), configuration.timestampInterval());
         this.term = replica.getLeaderTerm();
-        this.lastIssueMillis =
-                getNowMillis() - configuration.timestampInterval().toMillis();
     }
 
     public CompletableFuture<SubmissionResponse> submitInput(Submission submission) {
@@ -82,19 +80,15 @@ public final class TimestampIssuer {
 
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
+        pacer.recordProgress(followers.getCompletedTimestamp());
         if (isCommitting || replica.getLeaderTerm() != term) {
             return;
         }
-        pacer.recordProgress(followers.getCompletedTimestamp());
         boolean isAdmitting = !pacer.isBacklogFull() && state.getRetainedRecordBytes() < MAX_RETAINED_RECORD_BYTES;
         boolean hasWork = !catalogChanges.isEmpty() || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
-        long intervalMillis =
-                pacer.getIntervalMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
-        if (intervalMillis == Pacer.NEVER) {
-            return;
-        }
-        long dueMillis = lastIssueMillis + intervalMillis;
+        long dueMillis = pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+
         if (dueMillis <= getNowMillis()) {
             issueTimestamp(
                     wallMillis, isAdmitting ? submissions.selectSubmissions(Pacer.MAX_TIMESTAMP_BYTES) : List.of());
@@ -115,7 +109,7 @@ public final class TimestampIssuer {
     private void issueTimestamp(long wallMillis, List<Submission> selected) {
         long previousTimestamp = state.getLatestTimestamp();
         CommitTimestamp command = new CommitTimestamp(
-                Pacer.chooseTimestamp(previousTimestamp, wallMillis, getNowMillis() - lastIssueMillis),
+                Pacer.chooseTimestamp(previousTimestamp, wallMillis, getNowMillis() - pacer.getLastIssueMillis()),
                 selected,
                 catalogChanges.values().stream()
                         .map(PendingChange::change)
@@ -125,7 +119,7 @@ public final class TimestampIssuer {
                 configuration.retention().toMillis());
         isCheckpointRequested = false;
         isCommitting = true;
-        lastIssueMillis = getNowMillis();
+        pacer.recordIssue();
         environment.whenComplete(
                 replica.replicateCommand(Command.CODEC.encode(command)), _ -> finishTimestamp(previousTimestamp), _ -> {
                     isCommitting = false;
@@ -138,7 +132,7 @@ public final class TimestampIssuer {
         isCommitting = false;
         TimestampRecord record = state.readRecords(previousTimestamp, 1).getFirst();
         followers.publishRecord(record);
-        pacer.addTimestamp(
+        pacer.recordCommit(
                 record.timestamp(),
                 record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum());
         submissions.completeSubmissions();

@@ -53,6 +53,9 @@ public final class SequencerProtocol {
     /** Consecutive records. */
     public record FetchResponse(List<TimestampRecord> records) {}
 
+    /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun. */
+    public record FenceResponse(long firstTimestamp, GarbageFence fence) {}
+
     /** The newest timestamp that the sender has completed. */
     public record Progress(long timestamp) {}
 
@@ -72,8 +75,8 @@ public final class SequencerProtocol {
             RpcType.of(206, Lane.LIVE, ProducerRequest.class, ProducerHistory.class);
     public static final RpcType<FetchRequest, FetchResponse> FETCH_RECORDS =
             RpcType.of(207, Lane.LIVE, FetchRequest.class, FetchResponse.class);
-    public static final RpcType<Empty, GarbageFence> GET_GARBAGE_FENCE =
-            RpcType.of(208, Lane.BULK, Empty.class, GarbageFence.class);
+    public static final RpcType<Empty, FenceResponse> GET_GARBAGE_FENCE =
+            RpcType.of(208, Lane.BULK, Empty.class, FenceResponse.class);
     public static final RpcType<Empty, ClusterStatus> GET_STATUS =
             RpcType.of(209, Lane.LIVE, Empty.class, ClusterStatus.class);
     public static final RpcType<Address, Empty> DRAIN_LOG_NODE = RpcType.of(210, Lane.LIVE, Address.class, Empty.class);

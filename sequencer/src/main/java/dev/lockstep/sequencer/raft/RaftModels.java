@@ -148,7 +148,6 @@ final class RaftModels {
     private static Install convertInstall(InstallSnapshotRequest install) {
         SnapshotChunk chunk = install.getSnapshotChunk();
         return new Install(
-                install.isSenderLeader(),
                 new LogPosition(install.getSnapshotTerm(), install.getSnapshotIndex()),
                 install.getTotalSnapshotChunkCount(),
                 chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
@@ -179,7 +178,7 @@ final class RaftModels {
                 .setGroupId(GROUP_ID)
                 .setSender(sender)
                 .setTerm(term)
-                .setSenderLeader(install.isFromLeader())
+                .setSenderLeader(true)
                 .setSnapshotTerm(install.position().term())
                 .setSnapshotIndex(install.position().index())
                 .setTotalSnapshotChunkCount(install.chunkCount())

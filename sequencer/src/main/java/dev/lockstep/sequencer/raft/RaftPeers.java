@@ -13,6 +13,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.util.HashMap;
@@ -42,6 +43,10 @@ final class RaftPeers implements Transport {
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+        if (message instanceof InstallSnapshotRequest install && !install.isSenderLeader()) {
+            // A former leader still answers requests for chunks, on which a follower without a leader fails.
+            return;
+        }
         Body body = RaftModels.convertMessage(message);
         if (body instanceof Append append && isRedundant((Member) target, append)) {
             return;

@@ -25,7 +25,6 @@ final class RaftProtocol {
 
     /** Announces a snapshot, or carries one of its chunks. */
     record Install(
-            boolean isFromLeader,
             LogPosition position,
             int chunkCount,
             int chunkIndex,

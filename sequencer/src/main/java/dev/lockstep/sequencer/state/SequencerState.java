@@ -44,6 +44,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int ESTIMATED_ENTRY_BYTES = 100;
 
+    private long firstTimestamp;
     private long latestTimestamp;
     private long uptimeMillis;
     private long admissionFenceMillis;
@@ -55,6 +56,11 @@ public final class SequencerState implements ReplicatedStateMachine {
     private ProducerTable producers = new ProducerTable();
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
     private CatalogHistory catalogs = new CatalogHistory();
+
+    /** Returns the first timestamp of the log, which identifies the cluster, or 0. */
+    public long getFirstTimestamp() {
+        return firstTimestamp;
+    }
 
     public long getLatestTimestamp() {
         return latestTimestamp;
@@ -149,6 +155,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         producers.truncateIndex(records.getTruncatedTimestamp());
         List<SnapshotPart> parts = new ArrayList<>();
         parts.add(new Summary(
+                firstTimestamp,
                 latestTimestamp,
                 records.getTruncatedTimestamp(),
                 uptimeMillis,
@@ -179,6 +186,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private void installSummary(Summary summary) {
+        firstTimestamp = summary.firstTimestamp();
         latestTimestamp = summary.latestTimestamp();
         uptimeMillis = summary.uptimeMillis();
         admissionFenceMillis = summary.admissionFenceMillis();
@@ -209,6 +217,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 new TimestampRecord(
                         timestamp, latestTimestamp, admission.getAcceptedEntries(), reference, commit.checkpoint()),
                 uptimeMillis);
+        firstTimestamp = firstTimestamp == 0 ? timestamp : firstTimestamp;
         latestTimestamp = timestamp;
         records.truncateRecords(workerState.replayFloorTimestamp(), admissionFenceMillis);
         catalogs.truncateVersions(records.getTruncatedTimestamp());

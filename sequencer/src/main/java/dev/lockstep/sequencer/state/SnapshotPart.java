@@ -15,6 +15,7 @@ sealed interface SnapshotPart {
 
     /** The first chunk: everything that is small. */
     record Summary(
+            long firstTimestamp,
             long latestTimestamp,
             long truncatedTimestamp,
             long uptimeMillis,
