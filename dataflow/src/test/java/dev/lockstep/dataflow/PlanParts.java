@@ -7,6 +7,7 @@ import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.List;
 
 /** Short forms of the expressions and operators that test plans are made of. */
@@ -19,6 +20,10 @@ final class PlanParts {
 
     static Expression text(int column) {
         return new Expression.ColumnReference(column, DataType.TEXT);
+    }
+
+    static Expression column(PhysicalNode node, int index) {
+        return new Expression.ColumnReference(index, node.valueTypes().get(index));
     }
 
     static Expression literal(long value) {

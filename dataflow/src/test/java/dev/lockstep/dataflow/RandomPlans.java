@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow;
 
 import static dev.lockstep.dataflow.PlanParts.call;
+import static dev.lockstep.dataflow.PlanParts.column;
 import static dev.lockstep.dataflow.PlanParts.literal;
 import static dev.lockstep.dataflow.PlanParts.number;
 import static dev.lockstep.dataflow.PlanParts.text;
@@ -196,14 +197,13 @@ final class RandomPlans {
     private PhysicalNode addJoin(PhysicalNode input, int depth) {
         JoinKind kind = choose(List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI));
         Operator.RightAccess access = choose(List.of(Operator.RightAccess.values()));
-        List<Integer> keys = access == Operator.RightAccess.MULTIMAP && random.nextInt(6) == 0 ? List.of() : List.of(0);
+        List<Integer> keys = access == Operator.RightAccess.MULTIMAP && random.nextInt(3) == 0 ? List.of() : List.of(0);
         PhysicalNode right = switch (access) {
             case TABLE -> builder.addScan(TestTables.TABLES.get(random.nextInt(2)), List.of(0, 2, 3));
             case UNIQUE -> addOrderedAggregate(addStream(depth - 1));
             case MULTIMAP -> builder.add(new Operator.Exchange(keys), addStream(depth - 1));
         };
-        Expression residual =
-                keys.isEmpty() || random.nextBoolean() ? call("<", generateValue(), number(4)) : Expressions.TRUE;
+        Expression residual = keys.isEmpty() || random.nextBoolean() ? generateResidual() : Expressions.TRUE;
         List<Integer> output = kind.hasRightColumns() ? List.of(0, 4, 2) : COLUMN_INDEXES;
         Operator.Join join = new Operator.Join(kind, keys, keys, residual, output, access);
         if (random.nextBoolean()) {
@@ -220,16 +220,24 @@ final class RandomPlans {
         return project(sums, number(0), toBigint(column(sums, 3)), text(1));
     }
 
+    /** A comparison, a band around either side, or a predicate that no index can use. */
+    private Expression generateResidual() {
+        Expression point = random.nextBoolean() ? generateValue() : number(4);
+        Expression center = point.equals(number(4)) ? generateValue() : number(4);
+        Expression comparison = call(choose(List.of("<", "<=", ">", ">=", "<>")), point, center);
+        return random.nextBoolean()
+                ? comparison
+                : Expressions.and(
+                        call(">=", point, call("-", center, literal(2))),
+                        call("<", point, call("*", center, literal(choose(List.of(1, 2))))));
+    }
+
     private PhysicalNode project(PhysicalNode input, Expression... expressions) {
         return builder.add(new Operator.Project(List.of(expressions)), input);
     }
 
     private PhysicalNode exchange(PhysicalNode input, Integer... columns) {
         return builder.add(new Operator.Exchange(List.of(columns)), input);
-    }
-
-    private static Expression column(PhysicalNode node, int index) {
-        return new Expression.ColumnReference(index, node.valueTypes().get(index));
     }
 
     private <T> T choose(List<T> options) {

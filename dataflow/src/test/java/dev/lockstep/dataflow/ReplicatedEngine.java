@@ -3,6 +3,7 @@ package dev.lockstep.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -35,6 +36,8 @@ final class ReplicatedEngine implements AutoCloseable {
     private final Random random;
     private final PayloadCombiner combiner = new PayloadCombiner();
     private final List<List<Shard>> replicas = new ArrayList<>();
+    private final List<byte[]> parts = new ArrayList<>();
+    private List<CheckpointManifest> manifests = List.of();
     private ShardConfiguration configuration;
 
     ReplicatedEngine(ShardConfiguration configuration, Random random) {
@@ -99,13 +102,13 @@ final class ReplicatedEngine implements AutoCloseable {
         return random.nextBoolean() ? List.of(combiner.combine(inbox)) : inbox;
     }
 
-    /** Restores one replica from the other's checkpoint, or both if the shard count changes. */
+    /** Restores one replica from the other's incremental checkpoint, or both if the shard count changes. */
     void restoreFromCheckpoint(int shardCount) {
-        List<byte[]> parts = new ArrayList<>();
-        List<CheckpointManifest> manifests = new ArrayList<>();
+        List<CheckpointManifest> bases = manifests;
+        manifests = new ArrayList<>();
         for (Shard shard : replicas.getFirst()) {
             List<byte[]> locators = new ArrayList<>();
-            CheckpointWriter writer = shard.beginCheckpoint(null);
+            CheckpointWriter writer = shard.beginCheckpoint(Iterables.get(bases, manifests.size(), null));
             while (!writer.isComplete()) {
                 for (byte[] part : writer.writeSlice()) {
                     locators.add(Ints.toByteArray(parts.size()));

@@ -90,18 +90,29 @@ public final class DeltaTable {
         }
     }
 
-    /** Appends the ids of the rows with this group key to {@code rows}. They are valid until the next lookup or append. */
+    /** Appends the ids of the rows with this group key to {@code rows}. They are valid until the next split or append. */
     public void findRows(long[] groupKey, IntArrayList rows) {
+        trie.forEachLeaf(hashWords(groupKey, 0, layout.groupWidth()), leaf -> scanBucket(leaf, groupKey, rows));
+    }
+
+    /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
+    public boolean isSplitDue(long[] groupKey) {
+        Bucket bucket = findFirstLeaf(groupKey);
+        return bucket.lookupCount > LOOKUPS_PER_SPLIT && pages.getRowCount(bucket) > MIN_BUCKET_ROWS;
+    }
+
+    /** Makes later lookups of this group, and of those that share its bucket, scan fewer rows. */
+    public void splitBucket(long[] groupKey) {
+        Bucket bucket = findFirstLeaf(groupKey);
+        rewriteBucket(bucket, Math.max(MIN_BUCKET_ROWS, pages.getRowCount(bucket) / 4));
+    }
+
+    private Bucket findFirstLeaf(long[] groupKey) {
         int groupHash = hashWords(groupKey, 0, layout.groupWidth());
         int leafIndex = trie.findLeafIndex(groupHash);
-        Bucket bucket = leafIndex == BucketTrie.DEEPER
+        return leafIndex == BucketTrie.DEEPER
                 ? trie.findLeaf((long) groupHash << BucketTrie.GROUP_HASH_BITS)
                 : trie.getLeaves().get(leafIndex);
-        int rowCount = pages.getRowCount(bucket);
-        if (rowCount > MIN_BUCKET_ROWS && ++bucket.lookupCount > LOOKUPS_PER_SPLIT) {
-            rewriteBucket(bucket, Math.max(MIN_BUCKET_ROWS, rowCount / 4));
-        }
-        trie.forEachLeaf(groupHash, leaf -> scanBucket(leaf, groupKey, rows));
     }
 
     /** Returns the address of a row that {@link #findRows} listed, for {@link Memory} to read. */
@@ -155,6 +166,7 @@ public final class DeltaTable {
 
     private void scanBucket(Bucket bucket, long[] groupKey, IntArrayList rows) {
         int count = pages.getRowCount(bucket);
+        bucket.lookupCount++;
         pages.prefetchPages(bucket);
         for (int from = 0; from < count; from += BucketPages.PAGE_ROWS) {
             int firstRow = BucketPages.getRow(bucket, from);

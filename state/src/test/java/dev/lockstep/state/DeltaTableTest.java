@@ -59,6 +59,9 @@ final class DeltaTableTest {
             DeltaTable table = getTable();
             for (long group = 0; group < GROUP_COUNT; group++) {
                 IntArrayList rows = new IntArrayList();
+                if (table.isSplitDue(new long[] {group})) {
+                    table.splitBucket(new long[] {group});
+                }
                 table.findRows(new long[] {group}, rows);
                 for (int row : rows) {
                     long word = Memory.getWord(table.getAddress(row), 1);

@@ -13,6 +13,7 @@ import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A side of a join in a {@link DeltaTable}, which is cheap to write and yields unconsolidated rows. A stored row is the
@@ -39,7 +40,7 @@ final class AppendedSide implements StoredSide {
     }
 
     @Override
-    public void addRows(Batch delta) {
+    public void addRows(Batch delta, long @Nullable [] counters) {
         long[][] columns =
                 Arrays.copyOf(Batches.projectColumns(delta, storedColumns).getColumns(), storedColumns.length + 1);
         columns[storedColumns.length] = delta.getWeights();
@@ -47,44 +48,45 @@ final class AppendedSide implements StoredSide {
     }
 
     @Override
-    public void forEachPair(Batch probeKeys, PairConsumer consumer) {
+    public void forEachPair(Batch probes, int[] probeKeys, PairConsumer consumer) {
         if (table.getRowCount() == 0) {
             return;
         }
-        Batch chunk = scratch.allocateBatch(streamWidth);
-        int[] rowIds = scratch.allocateIndexes();
-        int[] probeIndexes = scratch.allocateIndexes();
-        long mark = scratch.getMark();
+        Batch keys = Batches.projectColumns(probes, probeKeys);
+        PairBuffer pairs = new PairBuffer(this::readRows, consumer, scratch);
         IntArrayList rows = new IntArrayList();
-        for (int from = 0, to = 0; from < probeKeys.getRowCount(); from = to) {
-            long[] key = probeKeys.copyRow(from);
-            while (to < probeKeys.getRowCount() && Arrays.equals(key, probeKeys.copyRow(to))) {
+        for (int from = 0, to = 0; from < keys.getRowCount(); from = to) {
+            long[] key = keys.copyRow(from);
+            while (to < keys.getRowCount() && Arrays.equals(key, keys.copyRow(to))) {
                 to++;
+            }
+            if (table.isSplitDue(key)) {
+                // A split moves rows, so the buffered ids are read first.
+                pairs.flush();
+                table.splitBucket(key);
             }
             rows.clear();
             table.findRows(key, rows);
             for (int index = 0; index < rows.size(); index++) {
-                if (chunk.getRowCount() + to - from > Scratch.CHUNK_ROWS) {
-                    consumer.acceptPairs(chunk, rowIds, probeIndexes);
-                    scratch.release(mark);
-                    chunk.clear();
-                }
-                for (int probe = from; probe < to; probe++) {
-                    rowIds[chunk.getRowCount()] = rows.getInt(index);
-                    probeIndexes[chunk.getRowCount()] = probe;
-                    appendRow(table.getAddress(rows.getInt(index)), chunk);
-                }
+                pairs.addPairs(rows.getInt(index), from, to);
             }
         }
-        if (!chunk.isEmpty()) {
-            consumer.acceptPairs(chunk, rowIds, probeIndexes);
-        }
+        pairs.flush();
     }
 
-    private void appendRow(long address, Batch chunk) {
-        int index = chunk.addRow(Memory.getWord(address, storedColumns.length));
-        for (int column = 0; column < storedColumns.length; column++) {
-            chunk.getColumn(storedColumns[column])[index] = Memory.getWord(address, column);
+    private Batch readRows(int[] rowIds, int count) {
+        long[] addresses = scratch.allocateColumn();
+        for (int row = 0; row < count; row++) {
+            addresses[row] = table.getAddress(rowIds[row]);
         }
+        Batch chunk = scratch.allocateBatch(streamWidth);
+        for (int column = 0; column <= storedColumns.length; column++) {
+            long[] words = column == storedColumns.length ? chunk.getWeights() : chunk.getColumn(storedColumns[column]);
+            for (int row = 0; row < count; row++) {
+                words[row] = Memory.getWord(addresses[row], column);
+            }
+        }
+        chunk.setRowCount(count);
+        return chunk;
     }
 }

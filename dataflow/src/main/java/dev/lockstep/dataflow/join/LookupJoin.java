@@ -111,7 +111,7 @@ public final class LookupJoin extends JoinOperator {
 
     private void joinLeftChunk(Batch rows) {
         int count = rows.getRowCount();
-        left.addRows(rows);
+        left.addRows(rows, null);
         int[] rightRows = scratch.allocateIndexes();
         right.findAll(Batches.projectColumns(rows, leftKeys).getColumns(), count, rightRows);
         int[] matches = scratch.allocateIndexes();

@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.AccumulatorTable;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
@@ -14,6 +15,7 @@ import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A join with any number of right rows per key: dOut = dLeft ⋈ right + (left + dLeft) ⋈ dRight. Both deltas are
@@ -26,6 +28,8 @@ import java.util.Arrays;
 public final class MultimapJoin extends JoinOperator {
     private final Arrangement left;
     private final Arrangement right;
+    private final StoredSide leftSide;
+    private final StoredSide rightSide;
     private final RowAccumulator leftDelta;
     private final RowAccumulator rightDelta;
     private final RowAccumulator changedKeys;
@@ -38,6 +42,9 @@ public final class MultimapJoin extends JoinOperator {
         countsMatches = kind != JoinKind.INNER && hasResidual();
         left = new Arrangement(context, "left", context.getInputShape(0).withoutUniqueKey(), leftKeys, countsMatches);
         right = new Arrangement(context, "right", context.getInputShape(1).withoutUniqueKey(), rightKeys, false);
+        RangeCondition range = RangeCondition.extract(join.residual(), leftCount);
+        leftSide = createSide(left, true, range);
+        rightSide = createSide(right, false, range);
         leftDelta = context.createAccumulator(leftCount, measureCount);
         rightDelta = context.createAccumulator(rightCount, 0);
         changedKeys = context.createAccumulator(rightKeys.length, 0);
@@ -68,7 +75,7 @@ public final class MultimapJoin extends JoinOperator {
         long[] matchWeights = scratch.allocateColumn();
         Arrays.fill(matchWeights, 0, rows.getRowCount(), 0);
         if (emitsPairs() || hasResidual()) {
-            forEachPair(right, rows, leftKeys, (rightChunk, _, leftIndexes) -> {
+            rightSide.forEachPair(rows, leftKeys, (rightChunk, _, leftIndexes) -> {
                 Batch leftChunk = scratch.gatherRows(rows, leftIndexes, 0, rightChunk.getRowCount());
                 joinPairs(leftChunk, rightChunk)
                         .forEach(index -> matchWeights[leftIndexes[index]] += rightChunk.getWeight(index));
@@ -76,7 +83,7 @@ public final class MultimapJoin extends JoinOperator {
         } else {
             markNonemptyGroups(rows, leftKeys, matchWeights);
         }
-        left.addRows(rows, countsMatches ? matchWeights : null);
+        leftSide.addRows(rows, countsMatches ? matchWeights : null);
         if (kind != JoinKind.INNER) {
             int[] selection = scratch.allocateIndexes();
             int count = 0;
@@ -90,7 +97,7 @@ public final class MultimapJoin extends JoinOperator {
 
     private void joinRightChunk(Batch rows) {
         if (emitsPairs() || hasResidual()) {
-            forEachPair(left, rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
+            leftSide.forEachPair(rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
                 Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, leftChunk.getRowCount());
 
                 IntList matches = joinPairs(leftChunk, rightChunk);
@@ -100,7 +107,7 @@ public final class MultimapJoin extends JoinOperator {
             });
         }
         if (kind == JoinKind.INNER || countsMatches) {
-            right.addRows(rows);
+            rightSide.addRows(rows, null);
         } else {
             storeAndTrackGroups(rows);
         }
@@ -143,7 +150,7 @@ public final class MultimapJoin extends JoinOperator {
         long[] before = scratch.allocateColumn();
         long[] changes = scratch.allocateColumn();
         markNonemptyGroups(rows, rightKeys, before);
-        right.addRows(rows);
+        rightSide.addRows(rows, null);
         markNonemptyGroups(rows, rightKeys, changes);
         Batch keys = Batches.projectColumns(rows, rightKeys);
         int[] groups = scratch.allocateIndexes();
@@ -159,7 +166,7 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void emitChangedGroups(Batch keys) {
-        forEachPair(left, keys, Batches.listRange(0, rightKeys.length), (leftChunk, _, keyIndexes) -> {
+        leftSide.forEachPair(keys, Batches.listRange(0, rightKeys.length), (leftChunk, _, keyIndexes) -> {
             int count = leftChunk.getRowCount();
             long[] factors = scratch.allocateColumn();
             for (int index = 0; index < count; index++) {
@@ -174,8 +181,16 @@ public final class MultimapJoin extends JoinOperator {
         return kind == JoinKind.SEMI ? matchChange : -matchChange;
     }
 
-    private void forEachPair(Arrangement stored, Batch probes, int[] probeKeys, StoredSide.PairConsumer consumer) {
-        new IndexedSide(stored, scratch).forEachPair(Batches.projectColumns(probes, probeKeys), consumer);
+    private StoredSide createSide(Arrangement rows, boolean isLeft, @Nullable RangeCondition range) {
+        if (range == null) {
+            return new IndexedSide(rows, scratch);
+        }
+        return new RangeIndexedSide(
+                rows,
+                isLeft ? leftKeys : rightKeys,
+                new ColumnEvaluator(range.getInterval(isLeft), context),
+                new ColumnEvaluator(range.getInterval(!isLeft), context),
+                scratch);
     }
 
     private void markNonemptyGroups(Batch rows, int[] keys, long[] marks) {

@@ -1,7 +1,8 @@
 package dev.lockstep.dataflow.join;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.Arrangement;
+import org.jspecify.annotations.Nullable;
 
 /** The integral of one input of a join, indexed by the join key. */
 interface StoredSide {
@@ -10,16 +11,17 @@ interface StoredSide {
         void acceptPairs(Batch storedRows, int[] rowIds, int[] probeIndexes);
     }
 
-    void addRows(Batch delta);
+    /** Adds a chunk; {@code counters} is for a side whose {@link Arrangement} has a counter. */
+    void addRows(Batch delta, long @Nullable [] counters);
 
     /**
-     * Passes every pair of a stored row and a probe with equal keys to {@code consumer}. Consecutive probes with one key
-     * are paired with each stored row in turn, so that an update yields updates.
+     * Passes the pairs of a stored row and a probe with equal keys to {@code consumer}. Where it can, it pairs consecutive
+     * probes of one key with each stored row in turn, so that an update yields updates.
      */
-    void forEachPair(Batch probeKeys, PairConsumer consumer);
+    void forEachPair(Batch probes, int[] probeKeys, PairConsumer consumer);
 
     /** Pairs a chunk of the other side's delta as {@link #forEachPair} does, but may omit pairs whose effects cancel. */
     default void forEachAffectedPair(Batch rightRows, int[] rightKeys, PairConsumer consumer) {
-        forEachPair(Batches.projectColumns(rightRows, rightKeys), consumer);
+        forEachPair(rightRows, rightKeys, consumer);
     }
 }

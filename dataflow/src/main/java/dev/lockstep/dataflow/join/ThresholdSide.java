@@ -85,7 +85,7 @@ final class ThresholdSide implements StoredSide {
     }
 
     @Override
-    public void addRows(Batch delta) {
+    public void addRows(Batch delta, long @Nullable [] counters) {
         if (sortedGroups.isEmpty()) {
             rows.addRows(delta);
             return;
@@ -104,8 +104,8 @@ final class ThresholdSide implements StoredSide {
     }
 
     @Override
-    public void forEachPair(Batch probeKeys, PairConsumer consumer) {
-        new IndexedSide(rows, scratch).forEachPair(probeKeys, consumer);
+    public void forEachPair(Batch probes, int[] probeKeys, PairConsumer consumer) {
+        new IndexedSide(rows, scratch).forEachPair(probes, probeKeys, consumer);
     }
 
     @Override
@@ -123,7 +123,7 @@ final class ThresholdSide implements StoredSide {
                 pairRows(listRowsBetween(group, words[index], words[index + 1]), index++, consumer);
             }
         }
-        forEachPair(scratch.gatherRows(keys, others, 0, otherCount), (chunk, rowIds, probeIndexes) -> {
+        forEachPair(scratch.gatherRows(rightRows, others, 0, otherCount), rightKeys, (chunk, rowIds, probeIndexes) -> {
             for (int index = 0; index < chunk.getRowCount(); index++) {
                 probeIndexes[index] = others[probeIndexes[index]];
             }
@@ -151,23 +151,16 @@ final class ThresholdSide implements StoredSide {
 
     private @Nullable NavigableSet<Entry> sortGroup(int firstRow) {
         NavigableSet<Entry> group = new TreeSet<>(order);
-        int[] rowIds = scratch.allocateIndexes();
-        long mark = scratch.getMark();
-        for (int row = firstRow; row != RowTable.ABSENT; scratch.release(mark)) {
-            int count = 0;
-            for (;
-                    row != RowTable.ABSENT && count < rowIds.length;
-                    row = rows.getTable().getNextInGroup(row)) {
-                rowIds[count++] = row;
-            }
-            long[] words = values.evaluate(rows.readRows(rowIds, count))[0];
-            for (int index = 0; index < count; index++) {
+        PairConsumer sorter = (chunk, rowIds, _) -> {
+            long[] words = values.evaluate(chunk)[0];
+            for (int index = 0; index < chunk.getRowCount(); index++) {
                 if (!Words.isNullOrError(words[index])) {
                     group.add(new Entry(words[index], rowIds[index]));
                     pool.retain(words[index]);
                 }
             }
-        }
+        };
+        PairBuffer.readGroup(rows, firstRow, sorter, scratch);
         return group.isEmpty() ? null : group;
     }
 
@@ -197,16 +190,9 @@ final class ThresholdSide implements StoredSide {
     /** Pairs each row with the right rows at {@code probeIndex} and after it. */
     private void pairRows(IntArrayList affectedRows, int probeIndex, PairConsumer consumer) {
         long mark = scratch.getMark();
-        for (int next = 0; next < affectedRows.size(); scratch.release(mark)) {
-            int[] rowIds = scratch.allocateIndexes();
-            int[] probeIndexes = scratch.allocateIndexes();
-            int count = 2 * Math.min(affectedRows.size() - next, Scratch.CHUNK_ROWS / 2);
-            for (int index = 0; index < count; index++) {
-                rowIds[index] = affectedRows.getInt(next + index / 2);
-                probeIndexes[index] = probeIndex + index % 2;
-            }
-            next += count / 2;
-            consumer.acceptPairs(rows.readRows(rowIds, count), rowIds, probeIndexes);
-        }
+        PairBuffer pairs = new PairBuffer(rows::readRows, consumer, scratch);
+        affectedRows.forEach(row -> pairs.addPairs(row, probeIndex, probeIndex + 2));
+        pairs.flush();
+        scratch.release(mark);
     }
 }

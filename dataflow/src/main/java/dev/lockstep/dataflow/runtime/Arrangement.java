@@ -11,6 +11,7 @@ import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,12 @@ public final class Arrangement {
         table.set(row, storedColumns.length + 1 + measureCount, count);
     }
 
+    public void forEachInGroup(int firstRow, IntConsumer visitor) {
+        for (int row = firstRow; row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
+            visitor.accept(row);
+        }
+    }
+
     /** Copies a stored row's value columns to {@code words}, in the stream's order. */
     public long[] readValues(int row, long[] words) {
         long address = table.getAddress(row);
@@ -108,17 +115,19 @@ public final class Arrangement {
         return chunk;
     }
 
-    /** Adds a chunk, which must be part of a consolidated delta if the stream has a unique key. */
     public void addRows(Batch delta) {
-        if (uniqueRows == null) {
-            addRows(delta, null);
-        } else {
-            uniqueRows.addRows(delta);
-        }
+        addRows(delta, null);
     }
 
-    /** Adds a chunk, and sets each row's counter to its element of {@code counters}. */
+    /**
+     * Adds a chunk, and sets each row's counter to its element of {@code counters}. If the stream has a unique key, the
+     * chunk must be part of a consolidated delta.
+     */
     public void addRows(Batch delta, long @Nullable [] counters) {
+        if (uniqueRows != null) {
+            uniqueRows.addRows(delta);
+            return;
+        }
         long mark = scratch.getMark();
         int count = delta.getRowCount();
         int[] rows = scratch.allocateIndexes();

@@ -1,0 +1,282 @@
+package dev.lockstep.dataflow;
+
+import static dev.lockstep.dataflow.PlanParts.call;
+import static dev.lockstep.dataflow.PlanParts.createSink;
+import static dev.lockstep.dataflow.PlanParts.literal;
+import static dev.lockstep.dataflow.PlanParts.number;
+import static dev.lockstep.dataflow.PlanParts.toBigint;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.ShardStatistics.OperatorStatistics;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.plan.logical.WindowCall;
+import dev.lockstep.plan.logical.WindowFrame;
+import dev.lockstep.plan.logical.WindowFunction;
+import dev.lockstep.plan.physical.Measure;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Behavior at sizes that span many chunks: limits, backfill progress, freed state and the work of small updates. */
+final class ShardTest {
+    private static final TableDefinition FACTS = TestTables.TABLES.getFirst();
+    private static final TableDefinition OTHERS = TestTables.TABLES.get(1);
+    private static final int JOIN_VIEW = 10;
+    private static final int SUM_VIEW = 11;
+
+    private final Random random = new Random(1);
+    private final ValuePool pool = new ValuePool();
+    private final ChangeSegmentBuilder changes = new ChangeSegmentBuilder();
+    private final List<ChangeSegment> segments = new ArrayList<>();
+    private Catalog catalog = Catalog.EMPTY;
+    private long timestamp;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void explodingViewFailsAloneSurvivesRestoreAndCanBeDropped(boolean exceedsStateLimit) {
+        ResourceLimits limits = exceedsStateLimit
+                ? new ResourceLimits(50_000, Long.MAX_VALUE, Long.MAX_VALUE)
+                : new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, 20_000);
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, 3).withLimits(limits), random)) {
+            step(engine, createPlan(builder -> addJoin(builder, Expressions.TRUE), ShardTest::addSum));
+            insertRows(FACTS, 0, 500, id -> 0);
+            insertRows(OTHERS, 0, 500, id -> 0);
+            assertThat(listFailedViews(step(engine, null))).containsExactly(JOIN_VIEW);
+
+            engine.restoreFromCheckpoint(2);
+            insertRows(FACTS, 500, 501, id -> 0);
+            List<StepOutput> outputs = step(engine, null);
+            assertThat(listFailedViews(outputs)).containsExactly(JOIN_VIEW);
+            assertThat(outputs.stream()
+                            .flatMap(output -> output.deltas().stream())
+                            .map(ViewDelta::viewId))
+                    .containsExactly(SUM_VIEW);
+            assertThat(engine.readView(SUM_VIEW, timestamp, pool)).containsExactly(List.of(0L, 500L * 501 / 2));
+            assertThat(engine.readView(JOIN_VIEW, timestamp, pool)).isEmpty();
+            // The sum has one group. If the sink is what failed, the join below it keeps its inputs.
+            assertThat(sumStatistics(engine.getShards(), OperatorStatistics::rowCount))
+                    .isEqualTo(exceedsStateLimit ? 1_002 : 1);
+
+            assertThat(listFailedViews(step(engine, createPlan(ShardTest::addSum))))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void backfillReportsProgressAndDroppingFreesState() {
+        ShardConfiguration configuration = ShardConfiguration.of(0, 2).withBackfillRowsPerStep(1_500);
+        try (ReplicatedEngine engine = new ReplicatedEngine(configuration, random)) {
+            insertRows(FACTS, 0, 20_000, id -> id);
+            step(engine, createPlan());
+            List<Double> progress = new ArrayList<>();
+            for (StepOutput output = step(engine, createPlan(ShardTest::addSum)).getFirst();
+                    output.activeCatalogVersion() < catalog.getVersion();
+                    output = step(engine, null).getFirst()) {
+                progress.add(output.backfillProgress());
+                insertRows(FACTS, 0, 3_000, id -> id + 1);
+                engine.restoreFromCheckpoint(2);
+            }
+            assertThat(progress).hasSizeBetween(5, 9).isSorted().doesNotHaveDuplicates();
+            Multiset<List<Long>> rows = engine.readView(SUM_VIEW, timestamp, pool);
+            assertThat(rows)
+                    .hasSize(19_999)
+                    .contains(List.of(1L, 0L), List.of(3_000L, 5_999L), List.of(19_999L, 19_999L));
+            assertThat(engine.getShards()
+                            .getFirst()
+                            .getStatistics()
+                            .relationSizeBytes()
+                            .get(SUM_VIEW))
+                    .isPositive();
+
+            step(engine, createPlan());
+            assertThat(engine.getShards().getFirst().getStatistics().operators())
+                    .isEmpty();
+            assertThatThrownBy(() -> engine.readView(SUM_VIEW, timestamp, pool)).hasMessageContaining("does not exist");
+        }
+    }
+
+    /** The limit on examined pairs stands in for a limit on time: a scan of the other side would exceed it. */
+    @Test
+    void bandJoinExaminesOnlyNearbyRows() {
+        int rowCount = 20_000;
+        ResourceLimits limits = new ResourceLimits(Long.MAX_VALUE, 10L * rowCount, Long.MAX_VALUE);
+        Expression band = Expressions.and(
+                call(">=", number(1), call("-", number(3), literal(1))),
+                call("<=", number(1), call("+", number(3), literal(1))));
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, 2).withLimits(limits), random)) {
+            step(engine, createPlan(builder -> addJoin(builder, band)));
+            insertRows(FACTS, 0, rowCount, id -> 0);
+            insertRows(OTHERS, 0, rowCount, id -> 0);
+            step(engine, null);
+            insertRows(FACTS, 0, rowCount / 2, id -> 1);
+            assertThat(listFailedViews(step(engine, null))).isEmpty();
+            assertThat(engine.readView(JOIN_VIEW, timestamp, pool)).hasSize(3 * rowCount / 2 - 1);
+        }
+    }
+
+    @Test
+    void appendingToLargeWindowEmitsOneRow() {
+        PhysicalPlan plan = createPlan(builder -> {
+            WindowCall total = new WindowCall(
+                    WindowFunction.SUM, List.of(number(1)), WindowFrame.DEFAULT, Calls.getSumType(DataType.BIGINT));
+            Operator.Window window =
+                    new Operator.Window(List.of(0), List.of(new SortKey(number(1), false, false)), List.of(total));
+            PhysicalNode sums = builder.add(window, scanByKey(builder, FACTS));
+            builder.add(
+                    createSink(SUM_VIEW, List.of(number(0), toBigint(PlanParts.column(sums, 2))), List.of(), false),
+                    sums);
+        });
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), random)) {
+            insertRows(FACTS, 0, 10_000, id -> 0);
+            step(engine, plan);
+            insertRows(FACTS, 10_000, 10_001, id -> 0);
+            Batch delta = step(engine, null).getFirst().deltas().getFirst().decodeRows(pool);
+            assertThat(delta.getRowCount()).isEqualTo(1);
+            assertThat(delta.copyRow(0)).containsExactly(0, 10_000L * 10_001 / 2);
+        }
+    }
+
+    /** {@code -Dlockstep.transactionRows=2000000} with a small heap shows that memory stays bounded. */
+    @Test
+    void largeTransactionHasTheSameChecksumAtAnyShardCount() {
+        int rowCount = Integer.getInteger("lockstep.transactionRows", 100_000);
+        Catalog views = TestTables.createCatalog(
+                catalog, createPlan(builder -> addJoin(builder, Expressions.TRUE), ShardTest::addSum));
+        insertRows(FACTS, 0, rowCount, id -> id / 2);
+        insertRows(OTHERS, 0, 1_000, id -> id);
+        Set<Long> checksums = new HashSet<>();
+        for (int shardCount : new int[] {1, 3}) {
+            try (LocalEngine engine = new LocalEngine(shardCount, true)) {
+                engine.step(1, List.of(), views);
+                List<StepOutput> outputs = engine.step(2, segments, null);
+                assertThat(outputs.stream()
+                                .flatMap(output -> output.deltas().stream())
+                                .mapToInt(ViewDelta::rowCount)
+                                .sum())
+                        .isEqualTo(rowCount / 2 + 2_000);
+                checksums.add(
+                        outputs.stream().mapToLong(StepOutput::getChecksum).sum());
+            }
+        }
+        assertThat(checksums).hasSize(1);
+    }
+
+    @Test
+    void rejectsStagesOutOfOrderAndTimestampsThatDoNotIncrease() {
+        try (Shard shard = new Shard(ShardConfiguration.of(0, 1))) {
+            int stageCount = shard.beginStep(new StepInput(5, List.of(), null));
+            assertThatThrownBy(() -> shard.runStage(1, List.of())).hasMessageContaining("stage=1");
+            assertThatThrownBy(shard::getStatistics).hasMessageContaining("timestamp=5 is not finished");
+            IntStream.range(0, stageCount).forEach(stage -> shard.runStage(stage, List.of()));
+            shard.finishStep();
+            assertThatThrownBy(() -> shard.beginStep(new StepInput(5, List.of(), null)))
+                    .hasMessageContaining("timestamp=5");
+        }
+    }
+
+    /** Inserts the rows (id, key of id, id, NULL). */
+    private void insertRows(TableDefinition table, int fromId, int toId, IntUnaryOperator keyById) {
+        ChangeShape insert = ChangeShape.forInsert(table);
+        for (int id = fromId; id < toId; id++) {
+            changes.addChange(insert, id, keyById.applyAsInt(id), id, Words.NULL);
+            if (changes.isFull()) {
+                segments.add(changes.buildChunk());
+            }
+        }
+        changes.commitTransaction();
+        segments.add(changes.buildSegment());
+    }
+
+    private List<StepOutput> step(ReplicatedEngine engine, @Nullable PhysicalPlan plan) {
+        if (plan != null) {
+            catalog = TestTables.createCatalog(catalog, plan);
+        }
+        List<StepOutput> outputs = engine.step(++timestamp, List.copyOf(segments), plan == null ? null : catalog);
+        segments.clear();
+        return outputs;
+    }
+
+    private static List<Integer> listFailedViews(List<StepOutput> outputs) {
+        List<ViewError> errors = ViewError.combine(
+                outputs.stream().flatMap(output -> output.errors().stream()).toList());
+        assertThat(errors).allMatch(error -> error.code() == ErrorCode.LIMIT_EXCEEDED);
+        return Lists.transform(errors, ViewError::viewId);
+    }
+
+    private static long sumStatistics(List<Shard> shards, ToLongFunction<OperatorStatistics> statistic) {
+        return shards.stream()
+                .flatMap(shard -> shard.getStatistics().operators().stream())
+                .mapToLong(statistic)
+                .sum();
+    }
+
+    @SafeVarargs
+    private static PhysicalPlan createPlan(Consumer<PhysicalPlanBuilder>... views) {
+        PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+        for (Consumer<PhysicalPlanBuilder> view : views) {
+            view.accept(builder);
+        }
+        return builder.build();
+    }
+
+    /** The pairs of values of the facts and the others with one key. */
+    private static void addJoin(PhysicalPlanBuilder builder, Expression residual) {
+        Operator.Join join = new Operator.Join(
+                JoinKind.INNER, List.of(0), List.of(0), residual, List.of(1, 3), Operator.RightAccess.MULTIMAP);
+        PhysicalNode pairs = builder.add(join, scanByKey(builder, FACTS), scanByKey(builder, OTHERS));
+        builder.add(
+                createSink(JOIN_VIEW, List.of(number(0), number(1)), List.of(), false),
+                builder.add(new Operator.Exchange(List.of(0)), pairs));
+    }
+
+    /** The sum of the facts' values by key. */
+    private static void addSum(PhysicalPlanBuilder builder) {
+        Measure sum = new Measure(Expressions.TRUE, new Measure.Value(number(1)));
+        PhysicalNode combined =
+                builder.add(new Operator.Combine(List.of(number(0)), List.of(sum), true), scanByKey(builder, FACTS));
+        PhysicalNode sums = builder.add(new Operator.Aggregate(), combined);
+        builder.add(
+                createSink(SUM_VIEW, List.of(number(0), toBigint(PlanParts.column(sums, 2))), List.of(0), true), sums);
+    }
+
+    private static PhysicalNode scanByKey(PhysicalPlanBuilder builder, TableDefinition table) {
+        return builder.add(new Operator.Exchange(List.of(0)), builder.addScan(table, List.of(1, 2)));
+    }
+}
