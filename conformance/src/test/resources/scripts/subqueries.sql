@@ -22,6 +22,7 @@ SELECT id, y FROM a LEFT JOIN b ON a_id = id AND y = (SELECT max(y) FROM b c WHE
 SELECT amount, (SELECT b.amount::text || count(*) FROM b c WHERE c.amount = b.amount) FROM b;
 SELECT (SELECT date '2024-02-01' + b.span + count(*) * interval '1 hour' FROM b c WHERE c.span = b.span) FROM b;
 SELECT amount, count(*), count(DISTINCT span) FROM b GROUP BY amount;
+SELECT id, x = ANY ('{1, 3}'), x <> ALL ('{2,NULL}'::int[]), x = ANY ('{}'), name LIKE ANY ('{"p%","a,\"b"}'), x > ALL (ARRAY[1, id]) FROM a;
 SELECT 1 FROM a GROUP BY 1;
 SELECT count(*) FROM (SELECT FROM a UNION SELECT FROM b) s;
 SELECT a_id, y, grouping(a_id, y), count(*), var_pop(y), variance(amount), string_agg(DISTINCT y::text, ',' ORDER BY y::text) FROM b GROUP BY CUBE (a_id, y);

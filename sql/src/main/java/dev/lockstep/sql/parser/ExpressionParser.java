@@ -1,5 +1,7 @@
 package dev.lockstep.sql.parser;
 
+import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedArray;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
@@ -195,9 +197,13 @@ final class ExpressionParser {
         if (tokens.isAtParenthesizedQuery()) {
             return new QuantifiedSubquery(symbol, isAll, left, queries.parseParenthesizedQuery());
         }
-        if (!tokens.accept("(", "array", "[")) {
-            throw SqlErrors.createUnsupported("ANY or ALL over anything but a subquery or ARRAY[...]");
-        }
+        tokens.expect("(");
+if (tokens.isAt(Kind.STRING) || tokens.isAt(Kind.PARAMETER)) {
+  ExpressionSyntax array = primaries.parsePrimary();
+  TypeName elementType = tokens.accept("::") ? TypeNameParser.parseArrayElementType(tokens) : null;
+  tokens.expect(")");
+  return new QuantifiedArray(symbol, isAll, left, array, elementType);
+} else if (!tokens.accept("array", "[")) { throw SqlErrors.createUnsupported("ANY or ALL over anything but a subquery, ARRAY[...], a string or a parameter"); }
         List<ExpressionSyntax> elements = parseExpressions();
         tokens.expect("]", ")");
         return new QuantifiedList(symbol, isAll, left, elements);

@@ -25,8 +25,8 @@ import java.util.Set;
 /** Dispatches on a statement's first keyword, and parses the statements that wrap a query or a subscription. */
 final class StatementParser {
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
-            analyze call checkpoint cluster comment do execute import listen load lock merge move notify prepare reassign
-            refresh reindex release savepoint security unlisten vacuum""");
+            call checkpoint cluster comment do execute import listen load lock merge move notify prepare reassign
+            reindex release savepoint security unlisten""");
     private static final Set<String> LEGACY_COPY_OPTIONS = Set.of("delimiter", "null", "quote", "escape", "encoding");
 
     private final TokenStream tokens;
@@ -53,6 +53,8 @@ final class StatementParser {
             case "copy" -> parseCopy();
             case "declare" -> parseDeclare();
             case "explain" -> parseExplain();
+case "analyze", "vacuum" -> skipStatement(Ascii.toUpperCase(keyword), "the engine needs no maintenance or statistics");
+case "refresh" -> skipStatement("REFRESH MATERIALIZED VIEW", "a materialized view is always up to date");
             default -> parseSessionCommand(keyword, first);
         };
     }
@@ -67,15 +69,19 @@ final class StatementParser {
         throw tokens.createSyntaxError(first, "expected a statement");
     }
 
-    private StatementSyntax parseDefinition(String keyword) {
+    /** Accepts a statement that cannot change any result. */
+private StatementSyntax skipStatement(String commandTag, String reason) { while (!tokens.isAtStatementEnd()) { tokens.advance(); }
+ return new SessionCommand(new Statement.ChangeCatalog(commandTag, null, List.of(commandTag + " has no effect: " + reason))); }
+
+private StatementSyntax parseDefinition(String keyword) {
         if (tokens.acceptAny("user", "role")) {
             AccessParser parser = new AccessParser(tokens);
             return keyword.equals("drop")
                     ? parser.parseDropUsers()
                     : parser.parseUserDefinition(keyword.equals("create"));
         }
-        SchemaParser parser = new SchemaParser(tokens, queries);
-        return switch (keyword) {
+        if (keyword.equals("create") && tokens.accept("index")) { return skipStatement("CREATE INDEX", "views build the indexes that they need"); }
+SchemaParser parser = new SchemaParser(tokens, queries); return switch (keyword) {
             case "create" -> parser.parseCreate();
             case "alter" -> parser.parseAlter();
             default -> parser.parseDrop();

@@ -13,7 +13,12 @@ final class TypeNameParser {
 
     private TypeNameParser() {}
 
-    static TypeName parseTypeName(TokenStream tokens) {
+    static TypeName parseTypeName(TokenStream tokens) { TypeName type = parseScalarType(tokens); tokens.refuse("an array type", "["); tokens.refuse("an array type", "array"); return type; }
+
+/** Parses {@code type[]} and returns {@code type}. */
+static TypeName parseArrayElementType(TokenStream tokens) { TypeName type = parseScalarType(tokens); tokens.expect("[", "]"); return type; }
+
+private static TypeName parseScalarType(TokenStream tokens) {
         tokens.accept("pg_catalog", ".");
         String name = parseBaseName(tokens);
         List<Integer> modifiers = tokens.isAt("(") ? tokens.parseParenthesizedList(tokens::expectInteger) : List.of();
@@ -25,8 +30,6 @@ final class TypeNameParser {
         if (name.equals("interval") && tokens.peek().matchesAny(INTERVAL_FIELDS)) {
             throw SqlErrors.createUnsupported("an interval type with a field qualifier");
         }
-        tokens.refuse("an array type", "[");
-        tokens.refuse("an array type", "array");
         if (name.equals("float")) {
             boolean isSingle = !modifiers.isEmpty() && modifiers.getFirst() <= MAX_SINGLE_PRECISION_BITS;
             return new TypeName(isSingle ? "float4" : "float8", List.of());

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedArray;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -93,7 +94,8 @@ final class ExpressionBinder {
             case DistinctTest test ->
                 Expressions.not(Comparisons.compareNullSafe(bindFields(test.left()), bindFields(test.right())));
             case RangeTest test -> bindRangeTest(test);
-            case QuantifiedList list -> bindQuantifiedList(list);
+            case QuantifiedList list -> Comparisons.applyQuantified(list.symbol(), list.isAll(), bindFields(list.operand()), list.elements().stream().map(this::bindFields).toList());
+case QuantifiedArray array -> bindQuantifiedArray(array);
             case QuantifiedSubquery subquery ->
                 new SubqueryBinder(scope).bindQuantified(subquery, bindFields(subquery.operand()));
             case ExistsTest test -> new SubqueryBinder(scope).bindExists(test.query());
@@ -144,14 +146,13 @@ final class ExpressionBinder {
                 Comparisons.applyOperator(">=", operand, start), Comparisons.applyOperator("<=", operand, end)));
     }
 
-    private Expression bindQuantifiedList(QuantifiedList list) {
-        List<Expression> operand = bindFields(list.operand());
-        List<List<Expression>> elements =
-                list.elements().stream().map(this::bindFields).toList();
-        List<Expression> comparisons = Comparisons.unifyConstants(operand, elements).stream()
-                .map(element -> Comparisons.applyPredicate(list.symbol(), operand, element))
-                .toList();
-        return SqlLimits.checkExpressionSize(list.isAll() ? Expressions.and(comparisons) : Expressions.or(comparisons));
+    /** A NULL array compares as one NULL element does, and so does a parameter while a statement is only described. */
+    private Expression bindQuantifiedArray(QuantifiedArray syntax) {
+        Expression array = Coercions.coerce(bind(syntax.array()), DataType.TEXT, CoercionContext.IMPLICIT);
+        List<Expression> elements = array instanceof Literal(String text, DataType _) ? ArrayText.parseElements(text) : List.of(Constants.createUntyped(null));
+        DataType elementType = syntax.elementType() == null ? DataType.UNKNOWN : TypeNames.resolve(syntax.elementType());
+        return Comparisons.applyQuantified(syntax.symbol(), syntax.isAll(), bindFields(syntax.operand()),
+            elements.stream().map(element -> List.of(Coercions.coerce(element, elementType, CoercionContext.EXPLICIT))).toList());
     }
 
     private Expression bindCase(CaseSyntax syntax) {

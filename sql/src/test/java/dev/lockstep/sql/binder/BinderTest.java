@@ -56,6 +56,7 @@ class BinderTest {
             UPDATE accounts SET id = id + 1 => FEATURE_NOT_SUPPORTED
             DELETE FROM accounts WHERE id IN (SELECT 1) => FEATURE_NOT_SUPPORTED
             DELETE FROM totals => WRONG_OBJECT_TYPE
+            DELETE FROM accounts WHERE id = ANY ('{{1},{2}}') => INVALID_TEXT_REPRESENTATION
             DELETE FROM lockstep.missed_updates => WRONG_OBJECT_TYPE
             SUBSCRIBE accounts => WRONG_OBJECT_TYPE
             SUBSCRIBE totals WITH (filter.other = 'true') => FEATURE_NOT_SUPPORTED
@@ -71,6 +72,7 @@ class BinderTest {
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             INSERT INTO postings VALUES ($1, $2, $3) => BIGINT NUMERIC TIMESTAMP
             INSERT INTO postings (booked_at) SELECT $1 => TIMESTAMP
+            DELETE FROM accounts WHERE id = ANY ($1::bigint[]) => TEXT
             UPDATE accounts SET balance = balance + $2 WHERE id = $1 => BIGINT NUMERIC
             SELECT $1 FROM accounts WHERE $2 IS NULL OR id = $2 LIMIT $3 AS OF $4 => TEXT BIGINT BIGINT BIGINT
             SELECT 1 FROM accounts WHERE EXISTS (SELECT 1 FROM postings WHERE booked_at > $1) => TIMESTAMP

@@ -110,8 +110,9 @@ class CatalogChangeTest {
         assertThatThrownBy(() -> runAsAlice(text)).hasMessageContaining("not a superuser");
     }
 
-    @Test
-    void keepsLastSuperuser() {
+    @Test void acceptsIndexesAndMaintenanceWithoutChange() { Catalog before = catalog.getCatalog(); catalog.execute("CREATE INDEX ON events (at DESC); ANALYZE events; REFRESH MATERIALIZED VIEW summary"); assertThat(catalog.getCatalog()).isSameAs(before); }
+
+@Test void keepsLastSuperuser() {
         assertThatThrownBy(() -> catalog.execute("DROP USER root")).hasMessageContaining("last superuser");
     }
 
