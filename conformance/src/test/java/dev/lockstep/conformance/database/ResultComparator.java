@@ -42,8 +42,8 @@ final class ResultComparator {
         if (!mergeTextKinds(expected.kinds()).equals(mergeTextKinds(actual.kinds()))) {
             return Optional.of("expected types %s, actual %s".formatted(expected.kinds(), actual.kinds()));
         }
-        Multiset<List<String>> expectedRows = normalizeRows(expected);
-        Multiset<List<String>> actualRows = normalizeRows(actual);
+        Multiset<List<String>> expectedRows = HashMultiset.create(normalizeRows(expected));
+        Multiset<List<String>> actualRows = HashMultiset.create(normalizeRows(actual));
         List<List<String>> missing = new ArrayList<>(Multisets.difference(expectedRows, actualRows));
         List<List<String>> extra = new ArrayList<>(Multisets.difference(actualRows, expectedRows));
         if (expected.kinds().contains(TypeKind.DOUBLE)) {
@@ -71,8 +71,8 @@ final class ResultComparator {
                 .toList();
     }
 
-    private static Multiset<List<String>> normalizeRows(Succeeded result) {
-        Multiset<List<String>> rows = HashMultiset.create();
+    static List<List<String>> normalizeRows(Succeeded result) {
+        List<List<String>> rows = new ArrayList<>();
         for (List<String> row : result.rows()) {
             rows.add(IntStream.range(0, row.size())
                     .mapToObj(column ->

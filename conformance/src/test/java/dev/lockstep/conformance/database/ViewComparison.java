@@ -4,6 +4,9 @@ import dev.lockstep.conformance.database.QueryResult.Failed;
 import dev.lockstep.conformance.database.QueryResult.Succeeded;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,19 +135,28 @@ public final class ViewComparison implements AutoCloseable {
         queriesByViewName.values().forEach(this::compareAdHocQuery);
     }
 
-    /** Compares the column names and rows of an ad hoc SELECT. */
+    /** Compares the column names, the rows and their order of an ad hoc SELECT. */
     private void compareAdHocQuery(String query) {
         QueryResult expected = postgres.query(query);
         QueryResult actual = lockstep.query(query);
         compareResults(query, expected, actual, "ad hoc");
-        if (expected instanceof Succeeded expectedRows
-                && actual instanceof Succeeded actualRows
-                && !expectedRows.names().equals(actualRows.names())) {
-            mismatchesByQuery.putIfAbsent(
-                    query,
-                    new Mismatch(
-                            query, "expected names %s, actual %s".formatted(expectedRows.names(), actualRows.names())));
+        if (expected instanceof Succeeded expectedRows && actual instanceof Succeeded actualRows) {
+            boolean hasWrongOrder = hasTotalOrder(query, expectedRows.names().size())
+                    && !ResultComparator.normalizeRows(expectedRows).equals(ResultComparator.normalizeRows(actualRows));
+            if (hasWrongOrder || !expectedRows.names().equals(actualRows.names())) {
+                mismatchesByQuery.putIfAbsent(
+                        query,
+                        new Mismatch(query, "names or order: expected %s, actual %s".formatted(expected, actual)));
+            }
         }
+    }
+
+    /** In these tests, a query with a sort key for each column has only one valid order. */
+    private static boolean hasTotalOrder(String query, int columnCount) {
+        return SqlParser.parse(query).getFirst().syntax() instanceof QueryStatement statement
+                && statement.query() instanceof OrderedQuery ordered
+                && !ordered.withTies()
+                && ordered.ordering().size() >= columnCount;
     }
 
     private void compareResults(String query, QueryResult expected, QueryResult actual, String stepName) {

@@ -78,7 +78,7 @@ final class FakeFeedSource implements FeedSource {
                         .statement();
         for (int id : VIEW_IDS) {
             builder.putRelation(new CatalogView(
-                    id, "view" + id, COLUMNS, true, select.plan(), "", List.of(), Duration.ofMinutes(10)));
+                    id, "view" + id, COLUMNS, true, select.plan(), List.of(), "", List.of(), Duration.ofMinutes(10)));
         }
         catalog = builder.build();
         Map<Integer, Map<Row, Long>> contents = VIEW_IDS.stream().collect(Collectors.toMap(id -> id, _ -> Map.of()));

@@ -5,6 +5,7 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlanCodec;
+import dev.lockstep.plan.logical.SortKey;
 import java.time.Duration;
 import java.util.List;
 
@@ -12,6 +13,7 @@ import java.util.List;
  * A view. A materialized view is maintained and is read through a {@code ViewScan}; the plan of a plain view is inlined
  * into the queries that use it.
  *
+ * @param ordering the query's ORDER BY over the view's columns; empty if it has none or sorts on other values
  * @param queryText the defining query as written
  * @param dependencyIds the relations that the query names directly, plain views included
  * @param historyRetention how long feed cursors of a materialized view stay valid
@@ -22,6 +24,7 @@ public record CatalogView(
         List<Column> columns,
         boolean materialized,
         LogicalPlan plan,
+        List<SortKey> ordering,
         String queryText,
         List<Integer> dependencyIds,
         Duration historyRetention)
@@ -29,7 +32,7 @@ public record CatalogView(
     public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofMinutes(10);
 
     public CatalogView withHistoryRetention(Duration retention) {
-        return new CatalogView(id, name, columns, materialized, plan, queryText, dependencyIds, retention);
+        return new CatalogView(id, name, columns, materialized, plan, ordering, queryText, dependencyIds, retention);
     }
 
     void writeTo(ByteWriter writer) {
@@ -38,7 +41,10 @@ public record CatalogView(
                 .writeList(columns, Column::writeTo)
                 .writeBoolean(materialized);
         LogicalPlanCodec.write(plan, writer);
-        writer.writeString(queryText).writeIntList(dependencyIds).writeVarint(historyRetention.toMillis());
+        writer.writeList(ordering, SortKey::writeTo)
+                .writeString(queryText)
+                .writeIntList(dependencyIds)
+                .writeVarint(historyRetention.toMillis());
     }
 
     static CatalogView readFrom(ByteReader reader) {
@@ -48,6 +54,7 @@ public record CatalogView(
                 reader.readList(Column::readFrom),
                 reader.readBoolean(),
                 LogicalPlanCodec.read(reader),
+                reader.readList(SortKey::readFrom),
                 reader.readString(),
                 reader.readIntList(),
                 Duration.ofMillis(reader.readVarint()));

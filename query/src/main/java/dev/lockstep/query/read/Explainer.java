@@ -28,6 +28,7 @@ public record Explainer(Backend backend, Waiter waiter) {
                 statement.columns(),
                 true,
                 statement.plan(),
+                List.of(),
                 "",
                 List.copyOf(LogicalPlans.getScannedRelationIds(statement.plan())),
                 CatalogView.DEFAULT_HISTORY_RETENTION);

@@ -123,6 +123,7 @@ final class SchemaBinder {
                 query.getColumns(),
                 create.materialized(),
                 query.getVisiblePlan(),
+                query.getVisibleOrdering(),
                 create.queryText(),
                 List.copyOf(context.getReferencedRelationIds()),
                 Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION));

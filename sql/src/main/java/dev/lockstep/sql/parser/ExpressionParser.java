@@ -1,7 +1,5 @@
 package dev.lockstep.sql.parser;
 
-import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedArray;
-import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
@@ -14,11 +12,13 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.Negation;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NullTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.OperatorCall;
+import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedArray;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedList;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RangeTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -198,12 +198,15 @@ final class ExpressionParser {
             return new QuantifiedSubquery(symbol, isAll, left, queries.parseParenthesizedQuery());
         }
         tokens.expect("(");
-if (tokens.isAt(Kind.STRING) || tokens.isAt(Kind.PARAMETER)) {
-  ExpressionSyntax array = primaries.parsePrimary();
-  TypeName elementType = tokens.accept("::") ? TypeNameParser.parseArrayElementType(tokens) : null;
-  tokens.expect(")");
-  return new QuantifiedArray(symbol, isAll, left, array, elementType);
-} else if (!tokens.accept("array", "[")) { throw SqlErrors.createUnsupported("ANY or ALL over anything but a subquery, ARRAY[...], a string or a parameter"); }
+        if (tokens.isAt(Kind.STRING) || tokens.isAt(Kind.PARAMETER)) {
+            ExpressionSyntax array = primaries.parsePrimary();
+            TypeName elementType = tokens.accept("::") ? TypeNameParser.parseArrayElementType(tokens) : null;
+            tokens.expect(")");
+            return new QuantifiedArray(symbol, isAll, left, array, elementType);
+        } else if (!tokens.accept("array", "[")) {
+            throw SqlErrors.createUnsupported(
+                    "ANY or ALL over anything but a subquery, ARRAY[...], a string or a parameter");
+        }
         List<ExpressionSyntax> elements = parseExpressions();
         tokens.expect("]", ")");
         return new QuantifiedList(symbol, isAll, left, elements);

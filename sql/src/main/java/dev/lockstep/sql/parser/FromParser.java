@@ -53,8 +53,11 @@ final class FromParser {
         }
         TableSyntax right = parseTable();
         if (tokens.accept("using")) {
-            return new JoinedTable(
-                    type, left, right, null, tokens.parseParenthesizedList(tokens::expectIdentifier), false);
+            List<String> columnNames = tokens.parseParenthesizedList(tokens::expectIdentifier);
+            if (!tokens.isAtAsOf()) {
+                tokens.refuse("an alias for the columns of USING", "as");
+            }
+            return new JoinedTable(type, left, right, null, columnNames, false);
         }
         tokens.expect("on");
         return new JoinedTable(type, left, right, expressions.parseExpression(), List.of(), false);

@@ -126,9 +126,10 @@ final class PrimaryParser {
     }
 
     private ExpressionSyntax parseNameOrCall() {
-        if (tokens.isAt(Kind.WORD)
-                && Keywords.isFunctionNameOnly(tokens.peek().text())
-                && tokens.peek(1).matches("(")) {
+        boolean namesFunction = tokens.peek().matchesAny(NILADIC_FUNCTIONS)
+                || (tokens.isAt(Kind.WORD)
+                        && Keywords.isFunctionNameOnly(tokens.peek().text()));
+        if (namesFunction && tokens.peek(1).matches("(")) {
             return calls.parseCall(tokens.advance().text());
         }
         if (!tokens.peek().isIdentifier()) {

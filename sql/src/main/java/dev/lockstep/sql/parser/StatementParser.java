@@ -53,8 +53,9 @@ final class StatementParser {
             case "copy" -> parseCopy();
             case "declare" -> parseDeclare();
             case "explain" -> parseExplain();
-case "analyze", "vacuum" -> skipStatement(Ascii.toUpperCase(keyword), "the engine needs no maintenance or statistics");
-case "refresh" -> skipStatement("REFRESH MATERIALIZED VIEW", "a materialized view is always up to date");
+            case "analyze", "vacuum" ->
+                skipStatement(Ascii.toUpperCase(keyword), "the engine needs no maintenance or statistics");
+            case "refresh" -> skipStatement("REFRESH MATERIALIZED VIEW", "a materialized view is always up to date");
             default -> parseSessionCommand(keyword, first);
         };
     }
@@ -70,18 +71,26 @@ case "refresh" -> skipStatement("REFRESH MATERIALIZED VIEW", "a materialized vie
     }
 
     /** Accepts a statement that cannot change any result. */
-private StatementSyntax skipStatement(String commandTag, String reason) { while (!tokens.isAtStatementEnd()) { tokens.advance(); }
- return new SessionCommand(new Statement.ChangeCatalog(commandTag, null, List.of(commandTag + " has no effect: " + reason))); }
+    private StatementSyntax skipStatement(String commandTag, String reason) {
+        while (!tokens.isAtStatementEnd()) {
+            tokens.advance();
+        }
+        return new SessionCommand(
+                new Statement.ChangeCatalog(commandTag, null, List.of(commandTag + " has no effect: " + reason)));
+    }
 
-private StatementSyntax parseDefinition(String keyword) {
+    private StatementSyntax parseDefinition(String keyword) {
         if (tokens.acceptAny("user", "role")) {
             AccessParser parser = new AccessParser(tokens);
             return keyword.equals("drop")
                     ? parser.parseDropUsers()
                     : parser.parseUserDefinition(keyword.equals("create"));
         }
-        if (keyword.equals("create") && tokens.accept("index")) { return skipStatement("CREATE INDEX", "views build the indexes that they need"); }
-SchemaParser parser = new SchemaParser(tokens, queries); return switch (keyword) {
+        if (keyword.equals("create") && tokens.accept("index")) {
+            return skipStatement("CREATE INDEX", "views build the indexes that they need");
+        }
+        SchemaParser parser = new SchemaParser(tokens, queries);
+        return switch (keyword) {
             case "create" -> parser.parseCreate();
             case "alter" -> parser.parseAlter();
             default -> parser.parseDrop();

@@ -13,12 +13,21 @@ final class TypeNameParser {
 
     private TypeNameParser() {}
 
-    static TypeName parseTypeName(TokenStream tokens) { TypeName type = parseScalarType(tokens); tokens.refuse("an array type", "["); tokens.refuse("an array type", "array"); return type; }
+    static TypeName parseTypeName(TokenStream tokens) {
+        TypeName type = parseScalarType(tokens);
+        tokens.refuse("an array type", "[");
+        tokens.refuse("an array type", "array");
+        return type;
+    }
 
-/** Parses {@code type[]} and returns {@code type}. */
-static TypeName parseArrayElementType(TokenStream tokens) { TypeName type = parseScalarType(tokens); tokens.expect("[", "]"); return type; }
+    /** Parses {@code type[]} and returns {@code type}. */
+    static TypeName parseArrayElementType(TokenStream tokens) {
+        TypeName type = parseScalarType(tokens);
+        tokens.expect("[", "]");
+        return type;
+    }
 
-private static TypeName parseScalarType(TokenStream tokens) {
+    private static TypeName parseScalarType(TokenStream tokens) {
         tokens.accept("pg_catalog", ".");
         String name = parseBaseName(tokens);
         List<Integer> modifiers = tokens.isAt("(") ? tokens.parseParenthesizedList(tokens::expectInteger) : List.of();

@@ -45,10 +45,13 @@ final class AggregateBinder {
         }
         QueryLevel owner = findOwner(Plans.concatenate(
                 arguments, filter == null ? sortExpressions : Plans.concatenate(sortExpressions, List.of(filter))));
+        List<SortKey> concatenationOrdering =
+                ordering.isEmpty() && !call.distinct() ? owner.getInputOrdering() : ordering;
         return new Aggregates(call, arguments, filter, (function, primitiveArguments, type) -> {
                     boolean distinct =
                             call.distinct() && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
-                    List<SortKey> primitiveOrdering = function == AggregateFunction.STRING_AGG ? ordering : List.of();
+                    List<SortKey> primitiveOrdering =
+                            function == AggregateFunction.STRING_AGG ? concatenationOrdering : List.of();
                     return owner.getAggregates()
                             .computeIfAbsent(
                                     new AggregateCall(function, primitiveArguments, distinct, primitiveOrdering, type),

@@ -151,7 +151,12 @@ final class Aggregates {
                 List.of(
                         new When(Calls.bind(ScalarFunction.LESS, degreesOfFreedom, ONE), Constants.createUntyped(null)),
                         new When(Calls.bind(ScalarFunction.EQUAL, numerator, ZERO), ZERO)),
-                call.name().startsWith("stddev") ? Calls.bind(ScalarFunction.SQRT, variance) : variance);
+                call.name().startsWith("stddev")
+                        ? Calls.bind(
+                                ScalarFunction.ROUND,
+                                Calls.bind(ScalarFunction.SQRT, variance),
+                                Calls.bind(ScalarFunction.SCALE, variance))
+                        : variance);
         return argument.type().isFloatingPoint()
                 ? Coercions.coerce(result, DataType.DOUBLE, CoercionContext.EXPLICIT)
                 : result;

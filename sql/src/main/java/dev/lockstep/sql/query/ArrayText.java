@@ -1,17 +1,20 @@
 package dev.lockstep.sql.query;
 
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.expression.Expression;
-import java.util.List;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** Reads a one-dimensional array in PostgreSQL's text format, such as <code>{1,"a b",NULL}</code>. */
 final class ArrayText {
-    private static final Pattern ELEMENT = Pattern.compile("\\s*+(?:\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?<separator>[,}])", Pattern.DOTALL);
+    private static final Pattern ELEMENT = Pattern.compile(
+            "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?<separator>[,}])",
+            Pattern.DOTALL);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
     private ArrayText() {}
@@ -24,7 +27,9 @@ final class ArrayText {
             return elements;
         }
         Matcher matcher = ELEMENT.matcher(text);
-        for (int position = 1; text.startsWith("{") && matcher.region(position, text.length()).lookingAt(); position = matcher.end()) {
+        for (int position = 1;
+                text.startsWith("{") && matcher.region(position, text.length()).lookingAt();
+                position = matcher.end()) {
             elements.add(Constants.createUntyped(decodeElement(matcher)));
             if (matcher.group("separator").equals("}")) {
                 if (matcher.end() < text.length()) {
@@ -33,7 +38,10 @@ final class ArrayText {
                 return elements;
             }
         }
-        throw LockstepException.format(ErrorCode.INVALID_TEXT_REPRESENTATION, "malformed or multidimensional array literal: \"%s\"", Ascii.truncate(text, 100, "..."));
+        throw LockstepException.format(
+                ErrorCode.INVALID_TEXT_REPRESENTATION,
+                "malformed or multidimensional array literal: \"%s\"",
+                Ascii.truncate(text, 100, "..."));
     }
 
     private static @Nullable String decodeElement(Matcher matcher) {

@@ -26,6 +26,11 @@ public record BoundQuery(LogicalPlan plan, List<String> names, List<Expression> 
         return Plans.keepLeadingColumns(plan, names.size());
     }
 
+    /** Returns the ordering if it needs only the visible columns, and otherwise none. */
+    public List<SortKey> getVisibleOrdering() {
+        return plan.getColumnCount() == names.size() ? ordering : List.of();
+    }
+
     public List<Column> getColumns() {
         List<DataType> types = plan.getColumnTypes();
         return IntStream.range(0, names.size())

@@ -46,11 +46,15 @@ final class Comparisons {
     }
 
     /** Applies an operator under ANY or ALL to each of {@code elements}. */
-static Expression applyQuantified(String symbol, boolean isAll, List<Expression> operand, List<List<Expression>> elements) {
- List<Expression> comparisons = unifyConstants(operand, elements).stream().map(element -> applyPredicate(symbol, operand, element)).toList();
- return SqlLimits.checkExpressionSize(isAll ? Expressions.and(comparisons) : Expressions.or(comparisons)); }
+    static Expression applyQuantified(
+            String symbol, boolean isAll, List<Expression> operand, List<List<Expression>> elements) {
+        List<Expression> comparisons = unifyConstants(operand, elements).stream()
+                .map(element -> applyPredicate(symbol, operand, element))
+                .toList();
+        return SqlLimits.checkExpressionSize(isAll ? Expressions.and(comparisons) : Expressions.or(comparisons));
+    }
 
-/** As in PostgreSQL, several constants in the list of an IN take their common type with the operand. */
+    /** As in PostgreSQL, several constants in the list of an IN take their common type with the operand. */
     private static List<List<Expression>> unifyConstants(List<Expression> operand, List<List<Expression>> elements) {
         Predicate<List<Expression>> isConstant = element ->
                 element.size() == 1 && !Expressions.containsNode(element.getFirst(), ColumnReference.class::isInstance);

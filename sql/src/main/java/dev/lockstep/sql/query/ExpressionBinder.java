@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedArray;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -36,6 +35,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.NullTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.OperatorCall;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ParameterMarker;
+import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedArray;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedList;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RangeTest;
@@ -94,8 +94,13 @@ final class ExpressionBinder {
             case DistinctTest test ->
                 Expressions.not(Comparisons.compareNullSafe(bindFields(test.left()), bindFields(test.right())));
             case RangeTest test -> bindRangeTest(test);
-            case QuantifiedList list -> Comparisons.applyQuantified(list.symbol(), list.isAll(), bindFields(list.operand()), list.elements().stream().map(this::bindFields).toList());
-case QuantifiedArray array -> bindQuantifiedArray(array);
+            case QuantifiedList list ->
+                Comparisons.applyQuantified(
+                        list.symbol(),
+                        list.isAll(),
+                        bindFields(list.operand()),
+                        list.elements().stream().map(this::bindFields).toList());
+            case QuantifiedArray array -> bindQuantifiedArray(array);
             case QuantifiedSubquery subquery ->
                 new SubqueryBinder(scope).bindQuantified(subquery, bindFields(subquery.operand()));
             case ExistsTest test -> new SubqueryBinder(scope).bindExists(test.query());
@@ -118,7 +123,9 @@ case QuantifiedArray array -> bindQuantifiedArray(array);
 
     private Expression bindOperator(OperatorCall call) {
         List<ExpressionSyntax> operands = call.operands();
-        if (operands.size() != 2) {
+        if (operands.getFirst() instanceof RowConstructor && operands.getLast() instanceof ScalarSubquery) {
+            throw SqlErrors.createUnsupported("a comparison of a row with a subquery other than by IN, ANY or ALL");
+        } else if (operands.size() != 2) {
             return Calls.bindOperator(call.symbol(), scope.bindAll(operands));
         }
         return Comparisons.applyOperator(
@@ -149,10 +156,18 @@ case QuantifiedArray array -> bindQuantifiedArray(array);
     /** A NULL array compares as one NULL element does, and so does a parameter while a statement is only described. */
     private Expression bindQuantifiedArray(QuantifiedArray syntax) {
         Expression array = Coercions.coerce(bind(syntax.array()), DataType.TEXT, CoercionContext.IMPLICIT);
-        List<Expression> elements = array instanceof Literal(String text, DataType _) ? ArrayText.parseElements(text) : List.of(Constants.createUntyped(null));
-        DataType elementType = syntax.elementType() == null ? DataType.UNKNOWN : TypeNames.resolve(syntax.elementType());
-        return Comparisons.applyQuantified(syntax.symbol(), syntax.isAll(), bindFields(syntax.operand()),
-            elements.stream().map(element -> List.of(Coercions.coerce(element, elementType, CoercionContext.EXPLICIT))).toList());
+        List<Expression> elements = array instanceof Literal(String text, DataType _)
+                ? ArrayText.parseElements(text)
+                : List.of(Constants.createUntyped(null));
+        DataType elementType =
+                syntax.elementType() == null ? DataType.UNKNOWN : TypeNames.resolve(syntax.elementType());
+        return Comparisons.applyQuantified(
+                syntax.symbol(),
+                syntax.isAll(),
+                bindFields(syntax.operand()),
+                elements.stream()
+                        .map(element -> List.of(Coercions.coerce(element, elementType, CoercionContext.EXPLICIT)))
+                        .toList());
     }
 
     private Expression bindCase(CaseSyntax syntax) {

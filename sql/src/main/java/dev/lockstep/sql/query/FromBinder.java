@@ -2,12 +2,14 @@ package dev.lockstep.sql.query;
 
 import dev.lockstep.core.Column;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.TableScan;
 import dev.lockstep.plan.logical.LogicalPlan.ViewScan;
+import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.query.Namespace.NamedValue;
 import dev.lockstep.sql.syntax.TableSyntax;
@@ -23,8 +25,12 @@ import java.util.stream.IntStream;
 
 /** Binds the FROM clause of one SELECT. */
 final class FromBinder {
-    /** The rows of a FROM item and the names that it makes visible. */
-    record FromItem(RowSource rows, Namespace namespace) {}
+    /** The rows of a FROM item, the names that it makes visible, and the ORDER BY of its query, if any. */
+    record FromItem(RowSource rows, Namespace namespace, List<SortKey> ordering) {
+        FromItem(RowSource rows, Namespace namespace) {
+            this(rows, namespace, List.of());
+        }
+    }
 
     /** The scope of the SELECT without any of its FROM items. */
     private final Scope scope;
@@ -58,7 +64,7 @@ final class FromBinder {
             case TableFunction function ->
                 createItem(
                         function.name(),
-                        BoundQuery.of(ValuesBinder.bindSeries(function, lateralScope), List.of(function.name())),
+                        BoundQuery.of(SeriesBinder.bindSeries(function, lateralScope), List.of(function.name())),
                         List.of());
             case AliasedTable aliased -> applyAlias(bindTable(aliased.table(), lateralScope), aliased);
             case JoinedTable join -> {
@@ -88,8 +94,11 @@ final class FromBinder {
                 relation instanceof CatalogTable base ? base.definition().primaryKey() : List.of();
         return createItem(
                 alias,
-                BoundQuery.of(
-                        plan, relation.columns().stream().map(Column::name).toList()),
+                new BoundQuery(
+                        plan,
+                        relation.columns().stream().map(Column::name).toList(),
+                        Plans.getColumns(plan),
+                        relation instanceof CatalogView view ? view.ordering() : List.of()),
                 primaryKey);
     }
 
@@ -105,8 +114,16 @@ final class FromBinder {
             columns.add(new NamedValue(column.name(), variables.getLast()));
         }
         primaryKey.forEach(index -> keyVariables.add(variables.get(index)));
+        for (Expression hidden :
+                Plans.getColumns(query.plan(), variables.size(), query.plan().getColumnCount())) {
+            variables.add(scope.context()
+                    .createVariable(new VariableDefinition.InputColumn(scope.level(), "", List.of()), hidden.type()));
+        }
+        List<SortKey> ordering = query.ordering().stream()
+                .map(key -> key.mapExpression(column -> Expressions.substituteColumns(column, variables)))
+                .toList();
         Namespace namespace = alias.isEmpty() ? new Namespace(Map.of(), columns) : Namespace.ofTable(alias, columns);
-        return new FromItem(RowSource.of(scope, query.getVisiblePlan(), variables), namespace);
+        return new FromItem(RowSource.of(scope, query.plan(), variables), namespace, ordering);
     }
 
     private static FromItem applyAlias(FromItem item, AliasedTable aliased) {
@@ -121,6 +138,6 @@ final class FromBinder {
                 .mapToObj(index ->
                         new NamedValue(names.get(index), columns.get(index).value()))
                 .toList();
-        return new FromItem(item.rows(), Namespace.ofTable(aliased.alias(), renamed));
+        return new FromItem(item.rows(), Namespace.ofTable(aliased.alias(), renamed), item.ordering());
     }
 }

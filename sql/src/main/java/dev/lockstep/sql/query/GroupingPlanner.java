@@ -9,6 +9,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
+import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.QuerySyntax.GroupingSyntax;
@@ -42,6 +43,11 @@ final class GroupingPlanner {
             if (!grouping.distinct() || !sets.contains(set)) {
                 sets.add(set);
             }
+        }
+        if (keys.stream()
+                .anyMatch(key -> Variables.collect(List.of(key)).isEmpty()
+                        && !sets.stream().allMatch(set -> set.contains(key)))) {
+            throw SqlErrors.createUnsupported("a constant key that some grouping sets omit");
         }
     }
 

@@ -22,6 +22,7 @@ final class QueryLevel {
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
     private Clause clause;
+    private List<SortKey> inputOrdering = List.of();
 
     QueryLevel(int id, Clause clause) {
         this.id = id;
@@ -39,6 +40,18 @@ final class QueryLevel {
 
     void setClause(Clause newClause) {
         clause = newClause;
+    }
+
+    /**
+     * Returns the ORDER BY of the only FROM item. As in PostgreSQL, it decides wherever order matters and the SELECT gives
+     * none: in its result, its LIMIT and {@code string_agg}.
+     */
+    List<SortKey> getInputOrdering() {
+        return inputOrdering;
+    }
+
+    void setInputOrdering(List<SortKey> ordering) {
+        inputOrdering = ordering;
     }
 
     Map<AggregateCall, ColumnReference> getAggregates() {

@@ -39,6 +39,7 @@ final class SelectBinder {
         this.scope = levelScope.withNamespace(from.namespace());
         this.level = scope.level();
         this.rows = from.rows();
+        level.setInputOrdering(from.ordering());
     }
 
     BoundQuery bind(List<SortItem> sortItems) {
@@ -53,15 +54,18 @@ final class SelectBinder {
                 .forEach((name, window) ->
                         level.getNamedWindows().put(name, WindowBinder.mergeBaseWindow(window, level)));
         SelectList selectList = SelectList.bind(scope, select);
-        List<SortKey> ordering = selectList.bindOrdering(sortItems);
+        List<SortKey> writtenOrdering = selectList.bindOrdering(sortItems);
         List<Expression> distinctKeys =
                 select.distinctKeys().stream().map(selectList::bindSortKey).toList();
-        List<Expression> columns = listColumns(selectList, ordering, distinctKeys);
-
-        if (select.grouping() != null
+        boolean isGrouped = select.grouping() != null
                 || !having.isEmpty()
                 || !level.getAggregates().isEmpty()
-                || !level.getGroupingCalls().isEmpty()) {
+                || !level.getGroupingCalls().isEmpty();
+        List<SortKey> ordering =
+                sortItems.isEmpty() && !isGrouped && !select.distinct() ? level.getInputOrdering() : writtenOrdering;
+        List<Expression> columns = listColumns(selectList, ordering, distinctKeys);
+
+        if (isGrouped) {
             level.setClause(Clause.GROUP_BY);
             rows = new GroupingPlanner(scope, select.grouping(), selectList)
                     .groupRows(

@@ -53,9 +53,15 @@ public sealed interface ExpressionSyntax {
             implements ExpressionSyntax {}
 
     /** {@code operand symbol ANY|ALL (array)}, where a string constant or a parameter gives the array in text format. */
-record QuantifiedArray(String symbol, boolean isAll, ExpressionSyntax operand, ExpressionSyntax array, @Nullable TypeName elementType) implements ExpressionSyntax {}
+    record QuantifiedArray(
+            String symbol,
+            boolean isAll,
+            ExpressionSyntax operand,
+            ExpressionSyntax array,
+            @Nullable TypeName elementType)
+            implements ExpressionSyntax {}
 
-/** {@code operand symbol ANY|ALL (query)}; IN is {@code = ANY}. */
+    /** {@code operand symbol ANY|ALL (query)}; IN is {@code = ANY}. */
     record QuantifiedSubquery(String symbol, boolean isAll, ExpressionSyntax operand, QuerySyntax query)
             implements ExpressionSyntax {}
 

@@ -110,9 +110,15 @@ class CatalogChangeTest {
         assertThatThrownBy(() -> runAsAlice(text)).hasMessageContaining("not a superuser");
     }
 
-    @Test void acceptsIndexesAndMaintenanceWithoutChange() { Catalog before = catalog.getCatalog(); catalog.execute("CREATE INDEX ON events (at DESC); ANALYZE events; REFRESH MATERIALIZED VIEW summary"); assertThat(catalog.getCatalog()).isSameAs(before); }
+    @Test
+    void acceptsIndexesAndMaintenanceWithoutChange() {
+        Catalog before = catalog.getCatalog();
+        catalog.execute("CREATE INDEX ON events (at DESC); ANALYZE events; REFRESH MATERIALIZED VIEW summary");
+        assertThat(catalog.getCatalog()).isSameAs(before);
+    }
 
-@Test void keepsLastSuperuser() {
+    @Test
+    void keepsLastSuperuser() {
         assertThatThrownBy(() -> catalog.execute("DROP USER root")).hasMessageContaining("last superuser");
     }
 

@@ -1,0 +1,103 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.syntax.TableSyntax.TableFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Expands {@code generate_series} over constant numbers or timestamps into its rows. */
+final class SeriesBinder {
+    private static final int MAX_SERIES_LENGTH = 100_000;
+
+    private SeriesBinder() {}
+
+    static LogicalPlan bindSeries(TableFunction function, Scope scope) {
+        List<Expression> arguments = scope.bindAll(function.arguments());
+        boolean isSeries =
+                Set.of("generate_series", "pg_catalog.generate_series").contains(function.name());
+        if (!isSeries || arguments.size() < 2 || arguments.size() > 3) {
+            throw SqlErrors.createUnsupported(
+                    "the table function %s with %d arguments".formatted(function.name(), arguments.size()));
+        }
+        List<Expression> operands = convertArguments(arguments).stream()
+                .map(scope.context()::finish)
+                .toList();
+        DataType type = operands.getFirst().type();
+        // A parameter has no value while the statement is only described.
+        if (operands.stream().anyMatch(operand -> Expressions.containsNode(operand, Parameter.class::isInstance))) {
+            return new ConstantRows(List.of(), List.of(type));
+        }
+        operands.forEach(operand -> BindingContext.requireLiteral(operand, "argument of generate_series"));
+        return new ConstantRows(generateRows(operands.get(0), operands.get(1), operands.get(2)), List.of(type));
+    }
+
+    /** Returns the start, the stop and the step. */
+    private static List<Expression> convertArguments(List<Expression> arguments) {
+        DataType common = Coercions.findCommonType(
+                List.of(arguments.get(0).type(), arguments.get(1).type()), "generate_series");
+        if (arguments.size() == 3 && Coercions.canCoerce(common, DataType.TIMESTAMPTZ, CoercionContext.IMPLICIT)) {
+            DataType type = common.equals(DataType.TIMESTAMP) ? common : DataType.TIMESTAMPTZ;
+            return IntStream.range(0, 3)
+                    .mapToObj(index -> Coercions.coerce(
+                            arguments.get(index), index < 2 ? type : DataType.INTERVAL, CoercionContext.IMPLICIT))
+                    .toList();
+        }
+        List<Expression> numbers = Coercions.unify(
+                Plans.concatenate(arguments, List.of(new Literal(1L, DataType.INTEGER))), "generate_series");
+        if (!numbers.getFirst().type().isFixedPoint()) {
+            throw SqlErrors.createUnsupported(
+                    "generate_series over " + numbers.getFirst().type());
+        }
+        return numbers.subList(0, 3);
+    }
+
+    /** The series ends at a NULL argument, after the stop, or where the next value would overflow. */
+    private static List<List<Expression>> generateRows(Expression start, Expression stop, Expression step) {
+        Expression zero = Constants.createUntyped("0");
+        if (Calls.bind(ScalarFunction.EQUAL, step, zero).equals(Expressions.TRUE)) {
+            throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+        }
+        Expression value = new ColumnReference(0, start.type());
+        ValuePool pool = new ValuePool();
+        Evaluator next = Evaluator.create(Calls.bind(ScalarFunction.ADD, value, step), pool);
+        Evaluator isInRange = Evaluator.create(
+                Expressions.or(
+                        Expressions.and(
+                                Calls.bind(ScalarFunction.GREATER, step, zero),
+                                Calls.bind(ScalarFunction.LESS_OR_EQUAL, value, stop)),
+                        Expressions.and(
+                                Calls.bind(ScalarFunction.LESS, step, zero),
+                                Calls.bind(ScalarFunction.GREATER_OR_EQUAL, value, stop))),
+                pool);
+        List<List<Expression>> rows = new ArrayList<>();
+        for (long[] row = {Evaluator.evaluateConstant(start, pool)};
+                isInRange.evaluate(row) == Words.TRUE;
+                row[0] = next.evaluate(row)) {
+            rows.add(List.of(new Literal(Values.toObject(row[0], start.type(), pool), start.type())));
+            SqlLimits.checkLimit("generate_series length", rows.size(), MAX_SERIES_LENGTH);
+        }
+        return rows;
+    }
+}
