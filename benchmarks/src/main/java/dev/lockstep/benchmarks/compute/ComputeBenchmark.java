@@ -1,5 +1,7 @@
 package dev.lockstep.benchmarks.compute;
 
+import dev.lockstep.state.memory.MemoryBudget;
+
 import com.google.common.collect.Sets;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.core.ErrorCode;
@@ -68,7 +70,7 @@ public final class ComputeBenchmark {
         log.printf(
                 "Running %d timestamps of %d transactions on %d threads%n",
                 steps.size(), options.transactionsPerTimestamp(), options.threadCount());
-        steps.subList(0, warmUpStepCount).forEach(this::runStep);
+        warmUp(steps.subList(0, warmUpStepCount));
         log.println("Measuring after the warm-up");
         measureSteps(steps.subList(warmUpStepCount, steps.size()), checker);
 
@@ -100,6 +102,18 @@ public final class ComputeBenchmark {
         input.generateLoad(backend.getTimestamp(), this::runStep);
         figures.put("load_seconds", roundToHundredths((System.nanoTime() - startNanos) / 1e9));
         figures.put("loaded_state_bytes", getStateBytes());
+    }
+
+    /**
+     * Also makes the memory resident by which the state will grow. A hypervisor that supplies pages on their first touch
+     * would otherwise set the pace.
+     */
+    private void warmUp(List<InputGenerator.Step> steps) {
+        long startBytes = getStateBytes();
+        steps.forEach(this::runStep);
+        long expectedGrowthBytes = Math.max(0, getStateBytes() - startBytes) / Math.max(1, steps.size()) * options.getMeasuredStepCount();
+        MemoryBudget.prefault(expectedGrowthBytes);
+        figures.put("prefaulted_bytes", expectedGrowthBytes);
     }
 
     private void measureSteps(List<InputGenerator.Step> steps, OutputChecker checker) {

@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.lowering;
 
+import dev.lockstep.expression.binding.Calls;
+
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Case;
@@ -55,13 +57,19 @@ final class AggregateLowering {
         if (call.function() == AggregateFunction.COUNT) {
             return getColumn(argumentCount);
         }
-        Expression total = getColumn(request.getSum(call));
+        Expression total = request.listTerms(call).stream().map(term -> getSignedSum(request, term))
+                .reduce((left, right) -> Calls.bind(ScalarFunction.ADD, left, right)).orElseThrow();
         Expression sum = total.type().equals(call.type()) ? total : new Cast(total, call.type());
         if (!request.outputs().isEmpty() && argumentCount.equals(request.getRowCount())) {
             return sum;
         }
         return new Case(
                 List.of(new When(createIsPositive(argumentCount), sum)), new Literal(null, call.type()), call.type());
+    }
+
+    private Expression getSignedSum(ChainRequest request, SumTerm term) {
+        Expression sum = getColumn(request.getSum(term));
+        return term.isNegated() ? Calls.bind(ScalarFunction.NEGATE, sum) : sum;
     }
 
     private Expression createIsPositive(MeasureDefinition count) {

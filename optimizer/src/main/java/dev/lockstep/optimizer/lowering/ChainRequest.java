@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.lowering;
 
+import com.google.common.collect.Sets;
+
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
@@ -140,9 +142,14 @@ record ChainRequest(
         return new MeasureDefinition(conditions.build(), null);
     }
 
-    MeasureDefinition getSum(AggregateCall call) {
-        return new MeasureDefinition(
-                getRowCount().conditions(), call.arguments().getFirst());
+    /** Returns the terms of a sum. Splitting pays only below a join. */
+    List<SumTerm> listTerms(AggregateCall call) {
+        Expression argument = call.arguments().getFirst();
+        return getChain().steps().isEmpty() ? List.of(new SumTerm(List.of(), argument, false)) : SumTerm.split(argument);
+    }
+
+    MeasureDefinition getSum(SumTerm term) {
+        return new MeasureDefinition(ImmutableSet.copyOf(Scalars.concatenate(getRowCount().conditions(), term.conditions())), term.value());
     }
 
     /** Returns the measures of an aggregation whose sources are all joined. */
@@ -151,7 +158,7 @@ record ChainRequest(
         for (AggregateCall call : getCalls()) {
             measures.add(getArgumentCount(call));
             if (call.function() == AggregateFunction.SUM) {
-                measures.add(getSum(call));
+                listTerms(call).forEach(term -> measures.add(getSum(term)));
             }
         }
         return measures.stream().filter(measure -> !measure.isWeight()).toList();
@@ -159,7 +166,7 @@ record ChainRequest(
 
     /**
      * Adds what the rest of the chain needs from the sources up to {@code level}, as measures where {@code sumsEarly} allows.
-     * An open predicate becomes a boolean key, so that a later branch can still filter by it.
+     * An open predicate becomes a boolean key, so that a later branch can still filter by it, and so does a sign test.
      */
     void collectNeeds(int level, boolean sumsEarly, Needs needs) {
         Consumer<Expression> addKeys = expression -> Scalars.collectAvailableParts(expression, level, needs.keys());
@@ -173,13 +180,16 @@ record ChainRequest(
             return;
         }
         for (MeasureDefinition measure : listMeasures()) {
-            MeasureDefinition unfiltered = measure.retainConditions(condition -> !openPredicates.contains(condition));
-            if (!sumsEarly
-                    || !openTemporalFilters.isEmpty()
-                    || !unfiltered.getExpressions().stream().allMatch(part -> Scalars.isAvailable(part, level))) {
-                unfiltered.getExpressions().forEach(addKeys);
-            } else if (!unfiltered.isWeight()) {
-                needs.measures().add(unfiltered);
+            Expression term = measure.term();
+            if (!sumsEarly || !openTemporalFilters.isEmpty() || (term != null && !Scalars.isAvailable(term, level))) {
+                measure.getExpressions().forEach(addKeys);
+                continue;
+            }
+            MeasureDefinition partial = measure.retainConditions(condition -> Scalars.isAvailable(condition, level)
+                    && !openPredicates.contains(condition) && (term == null || !SumTerm.isSignTest(condition, term)));
+            Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
+            if (!partial.isWeight()) {
+                needs.measures().add(partial);
             }
         }
     }

@@ -113,18 +113,21 @@ public final class Scalars {
         });
     }
 
-    /**
-     * Adds to {@code parts} the outermost non-constant subexpressions that refer to no source after {@code lastSource}. A cast
-     * to numeric is left for later, because it is slow and merges no rows.
-     */
+    /** Adds to {@code parts} the outermost non-constant subexpressions that refer to no source after {@code lastSource}. */
     public static void collectAvailableParts(Expression expression, int lastSource, Set<Expression> parts) {
         BitSet sources = getSources(expression);
         if (sources.length() > lastSource + 1
-                || (expression instanceof Cast cast && cast.type().equals(DataType.NUMERIC))) {
+                || isDeferred(expression)) {
             expression.children().forEach(child -> collectAvailableParts(child, lastSource, parts));
         } else if (!sources.isEmpty()) {
             parts.add(expression);
         }
+    }
+
+    /** A cast to numeric is slow, and neither it nor a negation merges rows. */
+    private static boolean isDeferred(Expression expression) {
+        return (expression instanceof Cast cast && cast.type().equals(DataType.NUMERIC))
+                || (expression instanceof Call call && call.function() == ScalarFunction.NOT);
     }
 
     /** Returns whether {@code expression} is a function of the values for which {@code isKnown} holds. */

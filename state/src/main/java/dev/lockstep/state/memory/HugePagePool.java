@@ -1,5 +1,7 @@
 package dev.lockstep.state.memory;
 
+import java.util.stream.IntStream;
+
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -45,6 +47,12 @@ final class HugePagePool {
         Libc.movePages(page, address, Libc.HUGE_PAGE_BYTES);
         MOVED_COUNT.incrementAndGet();
         return true;
+    }
+
+    /** Adds {@code pageCount} pages to the reserve, and returns when they are resident. */
+    static void addPages(int pageCount) {
+        RESERVE_COUNT.addAndGet(pageCount);
+        IntStream.range(0, pageCount).parallel().forEach(_ -> addPage());
     }
 
     /** Records that moved pages were unmapped. */
