@@ -196,11 +196,12 @@ final class RandomPlans {
 
     private PhysicalNode addJoin(PhysicalNode input, int depth) {
         JoinKind kind = choose(List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI));
-        Operator.RightAccess access = choose(List.of(Operator.RightAccess.values()));
+        Operator.RightAccess access =
+                choose(List.of(Operator.RightAccess.MULTIMAP, Operator.RightAccess.UNIQUE, Operator.RightAccess.TABLE));
         List<Integer> keys = access == Operator.RightAccess.MULTIMAP && random.nextInt(3) == 0 ? List.of() : List.of(0);
         PhysicalNode right = switch (access) {
             case TABLE -> builder.addScan(TestTables.TABLES.get(random.nextInt(2)), List.of(0, 2, 3));
-            case UNIQUE -> addOrderedAggregate(addStream(depth - 1));
+            case UNIQUE, EXTENSION -> addOrderedAggregate(addStream(depth - 1));
             case MULTIMAP -> builder.add(new Operator.Exchange(keys), addStream(depth - 1));
         };
         Expression residual = keys.isEmpty() || random.nextBoolean() ? generateResidual() : Expressions.TRUE;

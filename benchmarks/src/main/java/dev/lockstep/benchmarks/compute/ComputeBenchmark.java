@@ -1,7 +1,5 @@
 package dev.lockstep.benchmarks.compute;
 
-import dev.lockstep.state.memory.MemoryBudget;
-
 import com.google.common.collect.Sets;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.core.ErrorCode;
@@ -17,6 +15,7 @@ import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.state.memory.MemoryBudget;
 import java.io.PrintStream;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -111,7 +110,8 @@ public final class ComputeBenchmark {
     private void warmUp(List<InputGenerator.Step> steps) {
         long startBytes = getStateBytes();
         steps.forEach(this::runStep);
-        long expectedGrowthBytes = Math.max(0, getStateBytes() - startBytes) / Math.max(1, steps.size()) * options.getMeasuredStepCount();
+        long expectedGrowthBytes =
+                Math.max(0, getStateBytes() - startBytes) / Math.max(1, steps.size()) * options.getMeasuredStepCount();
         MemoryBudget.prefault(expectedGrowthBytes);
         figures.put("prefaulted_bytes", expectedGrowthBytes);
     }

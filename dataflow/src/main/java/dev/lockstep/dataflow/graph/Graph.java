@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.CombineOperator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -72,6 +73,9 @@ public final class Graph {
         List<Integer> inputs = getInputIds(node.id());
         for (int index = 0; index < inputs.size(); index++) {
             getOperator(inputs.get(index)).getConsumers().add(new StreamOperator.Edge(operator, index));
+        }
+        if (operator instanceof LookupJoin join) {
+            join.connectInputs(inputs.stream().map(this::getOperator).toList());
         }
         if (probesTable(node)) {
             Operator.Scan scan = (Operator.Scan) plan.getInput(node, 1).operator();

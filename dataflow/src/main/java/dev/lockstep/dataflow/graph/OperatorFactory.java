@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.join.IndexOperator;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.join.MultimapJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
@@ -59,7 +60,8 @@ public final class OperatorFactory {
             case Operator.Exchange exchange -> new ExchangeOperator(context, exchange, outboxes);
             case Operator.Aggregate _ -> new AggregateOperator(context);
             case Operator.OrderedAggregate aggregate -> OrderedAggregateOperator.create(context, aggregate);
-            case Operator.Join join -> createJoin(context, join);
+            case Operator.Index index -> new IndexOperator(context, index);
+            case Operator.Join join -> createJoin(plan, context, join);
             case Operator.TopK topK -> new TopKOperator(context, topK);
             case Operator.Window window -> WindowOperator.create(context, window);
             case Operator.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
@@ -67,17 +69,23 @@ public final class OperatorFactory {
         };
     }
 
-    private StreamOperator createJoin(OperatorContext context, Operator.Join join) {
+    private StreamOperator createJoin(PhysicalPlan plan, OperatorContext context, Operator.Join join) {
         return switch (join.rightAccess()) {
             case MULTIMAP -> new MultimapJoin(context, join);
-            case UNIQUE -> LookupJoin.createWithOwnTable(context, join);
-            case TABLE -> {
-                Operator.Scan scan = (Operator.Scan) context.getInput(1).operator();
-                KeyedTable table = (KeyedTable) requireNonNull(tables).getTable(scan.tableId());
-                int[] columns =
-                        scan.columns().stream().mapToInt(table::getStoredColumn).toArray();
-                yield LookupJoin.createOnTable(context, join, table.getRows(), columns);
-            }
+            case UNIQUE -> new LookupJoin(context, join, null, null);
+            case TABLE -> new LookupJoin(context, join, null, findScannedRows(plan, context.getInput(1)));
+            case EXTENSION -> new LookupJoin(context, join, findScannedRows(plan, context.getInput(0)), null);
         };
+    }
+
+    /** Returns the columns of the keyed table that {@code node} scans, directly or through its input. */
+    private LookupJoin.StoredRows findScannedRows(PhysicalPlan plan, PhysicalNode node) {
+        if (!(node.operator() instanceof Operator.Scan scan)) {
+            return findScannedRows(plan, plan.getInput(node, 0));
+        }
+        KeyedTable table = (KeyedTable) requireNonNull(tables).getTable(scan.tableId());
+        return new LookupJoin.StoredRows(
+                table.getRows(),
+                scan.columns().stream().mapToInt(table::getStoredColumn).toArray());
     }
 }

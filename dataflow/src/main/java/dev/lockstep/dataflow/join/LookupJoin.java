@@ -1,20 +1,22 @@
 package dev.lockstep.dataflow.join;
 
-import com.google.common.primitives.Ints;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.operator.CombineOperator;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
-import dev.lockstep.dataflow.runtime.UniqueTable;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.state.RowTable;
 import java.util.BitSet;
-import java.util.function.UnaryOperator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,38 +26,40 @@ import org.jspecify.annotations.Nullable;
  * chunk, and left ⋈ dRight for a right one.
  *
  * <p>Invariant: whenever a left chunk arrives, the right table equals the sum of the right chunks joined so far. A base
- * table keeps it by passing each chunk to its joins, the latest in the plan first, before any other consumer. The join's
- * own table keeps it by consolidating the right input and applying it last.
+ * table and an {@link IndexOperator} keep it by passing each chunk to their joins, the latest in the plan first, before any
+ * other consumer.
  */
 public final class LookupJoin extends JoinOperator {
     private final StoredSide left;
     /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
     private final @Nullable RowAccumulator leftDelta;
 
-    private final RowTable right;
-    /** For each right column, the right table's column. */
-    private final int[] rightTableColumns;
     /** The right columns that the residual or the output refers to. */
     private final int[] neededRightColumns;
-    /** The right side and its pending input, unless it is a base table. */
-    private final @Nullable OwnRight ownRight;
 
-    private record OwnRight(UniqueTable rows, RowAccumulator delta) {}
+    private @Nullable StoredRows right;
 
-    private LookupJoin(
+    /** A table in which column i of a stream is the column {@code columns[i]}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record StoredRows(RowTable table, int[] columns) {}
+
+    /**
+     * @param leftTable the scanned base table if the join extends one, otherwise null
+     * @param rightTable the base table that the join probes, or null if {@link #connectInputs} supplies an index
+     */
+    public LookupJoin(
             OperatorContext context,
             Operator.Join join,
-            RowTable right,
-            int[] rightTableColumns,
-            @Nullable OwnRight ownRight) {
+            @Nullable StoredRows leftTable,
+            @Nullable StoredRows rightTable) {
         super(context, join);
         StreamShape shape = context.getInputShape(0);
-        StoredSide thresholdSide = ThresholdSide.tryCreate(context, join);
-        this.left = thresholdSide != null ? thresholdSide : createLeftSide(shape);
-        this.leftDelta = shape.uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
-        this.right = right;
-        this.rightTableColumns = rightTableColumns;
-        this.ownRight = ownRight;
+        this.left = leftTable != null
+                ? new TableSide(leftTable.table(), leftTable.columns(), scratch)
+                : createLeftSide(join, shape);
+        this.leftDelta =
+                leftTable != null || shape.uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
+        this.right = rightTable;
         BitSet residualColumns = Expressions.getReferencedColumns(join.residual());
         this.neededRightColumns = IntStream.range(0, rightCount)
                 .filter(column -> residualColumns.get(leftCount + column)
@@ -63,24 +67,24 @@ public final class LookupJoin extends JoinOperator {
                 .toArray();
     }
 
-    private StoredSide createLeftSide(StreamShape shape) {
+    private StoredSide createLeftSide(Operator.Join join, StreamShape shape) {
+        StoredSide thresholdSide = ThresholdSide.tryCreate(context, join);
+        if (thresholdSide != null) {
+            return thresholdSide;
+        }
         return shape.uniqueKey() == null
                 ? new AppendedSide(context, "left", shape, leftKeys)
                 : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
     }
 
-    /** Creates a join that probes a base table, whose column {@code tableColumns[i]} is the right column i. */
-    public static LookupJoin createOnTable(
-            OperatorContext context, Operator.Join join, RowTable table, int[] tableColumns) {
-        return new LookupJoin(context, join, table, tableColumns, null);
-    }
-
-    public static LookupJoin createWithOwnTable(OperatorContext context, Operator.Join join) {
-        StreamShape shape = context.getInputShape(1);
-        UniqueTable rows =
-                new UniqueTable(context, "right", shape, Ints.toArray(join.rightKeys()), UnaryOperator.identity());
-        OwnRight ownRight = new OwnRight(rows, context.createAccumulator(shape.valueCount(), 0));
-        return new LookupJoin(context, join, rows.getTable(), rows.listTableColumns(), ownRight);
+    /** Binds the join to the operators that feed it, which change when a backfill ends. */
+    public void connectInputs(List<StreamOperator> inputs) {
+        if (left instanceof TableSide table && inputs.getFirst() instanceof CombineOperator combine) {
+            table.setRowMapper(combine::evaluateRows);
+        }
+        if (inputs.getLast() instanceof IndexOperator index) {
+            right = new StoredRows(index.getRows().getTable(), index.getRows().listTableColumns());
+        }
     }
 
     @Override
@@ -89,10 +93,8 @@ public final class LookupJoin extends JoinOperator {
             leftDelta.addRows(context.removeErrorRows(rows, leftKeys));
         } else if (inputIndex == LEFT_INPUT) {
             joinLeftChunk(context.removeErrorRows(rows, leftKeys));
-        } else if (ownRight == null) {
-            joinRightChunk(rows);
         } else {
-            ownRight.delta().addRows(context.removeErrorRows(rows, rightKeys));
+            joinRightChunk(rows);
         }
     }
 
@@ -101,19 +103,15 @@ public final class LookupJoin extends JoinOperator {
         if (leftDelta != null && !leftDelta.isEmpty()) {
             leftDelta.drain(this::joinLeftChunk);
         }
-        if (ownRight != null && !ownRight.delta().isEmpty()) {
-            ownRight.delta().drain(chunk -> {
-                ownRight.rows().addRows(chunk);
-                joinRightChunk(chunk);
-            });
-        }
     }
 
     private void joinLeftChunk(Batch rows) {
         int count = rows.getRowCount();
         left.addRows(rows, null);
         int[] rightRows = scratch.allocateIndexes();
-        right.findAll(Batches.projectColumns(rows, leftKeys).getColumns(), count, rightRows);
+        requireNonNull(right)
+                .table()
+                .findAll(Batches.projectColumns(rows, leftKeys).getColumns(), count, rightRows);
         int[] matches = scratch.allocateIndexes();
         int matchCount = 0;
         for (int row = 0; row < count; row++) {
@@ -132,11 +130,12 @@ public final class LookupJoin extends JoinOperator {
 
     private long[][] readRightColumns(int[] rightRows, int count) {
         long[][] columns = scratch.allocateColumns(rightCount);
+        RowTable table = requireNonNull(right).table();
         for (int column : neededRightColumns) {
             long[] words = columns[column];
-            int tableColumn = rightTableColumns[column];
+            int tableColumn = right.columns()[column];
             for (int row = 0; row < count; row++) {
-                words[row] = rightRows[row] == RowTable.ABSENT ? Words.NULL : right.get(rightRows[row], tableColumn);
+                words[row] = rightRows[row] == RowTable.ABSENT ? Words.NULL : table.get(rightRows[row], tableColumn);
             }
         }
         return columns;

@@ -109,7 +109,8 @@ public final class CombineOperator extends StreamOperator {
         return combined;
     }
 
-    private Batch evaluateRows(Batch rows) {
+    /** Returns the keys and measures of each row of a chunk, without adding up any rows. */
+    public Batch evaluateRows(Batch rows) {
         long[][] evaluated = evaluator.evaluate(rows);
         long[][] columns = Arrays.copyOf(evaluated, keyCount + measures.size());
         int next = keyCount;

@@ -24,6 +24,7 @@ final class UniqueKeys {
                 listColumns(plan.getInput(node, 0).valueTypes().size());
             case Operator.OrderedAggregate aggregate -> listColumns(aggregate.keyCount());
             case Operator.Filter _,
+                    Operator.Index _,
                     Operator.Exchange _,
                     Operator.TopK _,
                     Operator.Window _,

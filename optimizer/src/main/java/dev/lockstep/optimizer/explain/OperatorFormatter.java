@@ -58,6 +58,7 @@ final class OperatorFormatter {
                                 : " measures " + formatList(names.getMeasureNames(node.id())));
             case Operator.Exchange exchange ->
                 exchange.columns().isEmpty() ? "to one shard" : "by " + formatColumns(exchange.columns(), node);
+            case Operator.Index index -> outputs + " by " + formatColumns(index.keyColumns(), node);
             case Operator.Union _ -> "";
             case Operator.Aggregate _ -> "by " + formatList(names.getInputNames(node));
             case Operator.OrderedAggregate _ -> outputs;
@@ -88,7 +89,8 @@ final class OperatorFormatter {
     private String formatJoin(Operator.Join join, PhysicalNode node) {
         String access = switch (join.rightAccess()) {
             case TABLE -> "probing the table";
-            case UNIQUE -> "with a unique right side";
+            case UNIQUE -> "probing the index";
+            case EXTENSION -> "probing the index and the table";
             case MULTIMAP -> "with many right rows per key";
         };
         return join.kind() + " on " + formatColumns(join.leftKeys(), node)

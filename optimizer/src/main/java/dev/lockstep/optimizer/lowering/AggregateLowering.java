@@ -1,7 +1,5 @@
 package dev.lockstep.optimizer.lowering;
 
-import dev.lockstep.expression.binding.Calls;
-
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Case;
@@ -10,6 +8,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
@@ -57,8 +56,10 @@ final class AggregateLowering {
         if (call.function() == AggregateFunction.COUNT) {
             return getColumn(argumentCount);
         }
-        Expression total = request.listTerms(call).stream().map(term -> getSignedSum(request, term))
-                .reduce((left, right) -> Calls.bind(ScalarFunction.ADD, left, right)).orElseThrow();
+        Expression total = request.listTerms(call).stream()
+                .map(term -> getSignedSum(request, term))
+                .reduce((left, right) -> Calls.bind(ScalarFunction.ADD, left, right))
+                .orElseThrow();
         Expression sum = total.type().equals(call.type()) ? total : new Cast(total, call.type());
         if (!request.outputs().isEmpty() && argumentCount.equals(request.getRowCount())) {
             return sum;

@@ -1,10 +1,9 @@
 package dev.lockstep.optimizer.lowering;
 
-import com.google.common.collect.Sets;
-
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.JoinChain;
@@ -145,11 +144,14 @@ record ChainRequest(
     /** Returns the terms of a sum. Splitting pays only below a join. */
     List<SumTerm> listTerms(AggregateCall call) {
         Expression argument = call.arguments().getFirst();
-        return getChain().steps().isEmpty() ? List.of(new SumTerm(List.of(), argument, false)) : SumTerm.split(argument);
+        return getChain().steps().isEmpty()
+                ? List.of(new SumTerm(List.of(), argument, false))
+                : SumTerm.split(argument);
     }
 
     MeasureDefinition getSum(SumTerm term) {
-        return new MeasureDefinition(ImmutableSet.copyOf(Scalars.concatenate(getRowCount().conditions(), term.conditions())), term.value());
+        return new MeasureDefinition(
+                ImmutableSet.copyOf(Scalars.concatenate(getRowCount().conditions(), term.conditions())), term.value());
     }
 
     /** Returns the measures of an aggregation whose sources are all joined. */
@@ -186,7 +188,8 @@ record ChainRequest(
                 continue;
             }
             MeasureDefinition partial = measure.retainConditions(condition -> Scalars.isAvailable(condition, level)
-                    && !openPredicates.contains(condition) && (term == null || !SumTerm.isSignTest(condition, term)));
+                    && !openPredicates.contains(condition)
+                    && (term == null || !SumTerm.isSignTest(condition, term)));
             Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
             if (!partial.isWeight()) {
                 needs.measures().add(partial);

@@ -7,6 +7,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -70,6 +71,7 @@ final class JoinCluster {
     boolean attachAggregation(ChainRequest aggregation) {
         boolean accepted = filter.isEmpty()
                 && !step.keys().isEmpty()
+                && step.access() != Operator.RightAccess.EXTENSION
                 && aggregation.outputs().containsAll(step.getLeftKeys())
                 && canCompute(aggregation.outputs());
         if (accepted) {

@@ -5,10 +5,12 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
+import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +32,9 @@ final class JoinLowering {
                 .flatMap(request -> request.listExpressions().stream())
                 .toList();
         List<Expression> allColumns = step.relation().getColumns();
-        List<Expression> rightValues = Stream.concat(
-                        step.getRightKeys().stream(),
-                        Scalars.getColumns(used, source).stream().map(allColumns::get))
+        List<Expression> storedColumns =
+                isIndexShared(step) ? allColumns : Scalars.mapAll(Scalars.getColumns(used, source), allColumns::get);
+        List<Expression> rightValues = Stream.concat(step.getRightKeys().stream(), storedColumns.stream())
                 .distinct()
                 .toList();
         RowStream left = dropNullKeys(branch, step);
@@ -48,6 +50,24 @@ final class JoinLowering {
         return step.kind() == JoinKind.INNER && step.access() == Operator.RightAccess.MULTIMAP
                 ? mergePredicatesIntoJoin(joined)
                 : joined;
+    }
+
+    /** The columns of a join's result are pruned already, so one index of all of them serves every branch. */
+    private static boolean isIndexShared(JoinStep step) {
+        return step.access() != Operator.RightAccess.MULTIMAP
+                && step.relation().getNode() instanceof RelationNode.Selection selection
+                && !selection.chain().steps().isEmpty();
+    }
+
+    /** A filtered left side is not a function of the table's rows alone, so the join stores it. */
+    private static Operator.RightAccess chooseAccess(RowStream left, JoinStep step) {
+        PhysicalNode node = left.node();
+        PhysicalNode source = node.operator() instanceof Operator.Combine
+                ? left.builder().getInputs(node).getFirst()
+                : node;
+        return step.access() == Operator.RightAccess.EXTENSION && !(source.operator() instanceof Operator.Scan)
+                ? Operator.RightAccess.UNIQUE
+                : step.access();
     }
 
     private static RowStream dropNullKeys(Branch branch, JoinStep step) {
@@ -68,7 +88,7 @@ final class JoinLowering {
         if (step.access() == Operator.RightAccess.TABLE) {
             return right;
         }
-        if (step.kind() == JoinKind.INNER) {
+        if (step.kind() == JoinKind.INNER && !isIndexShared(step)) {
             right = right.prefilter(branch.findCommonPredicates().stream()
                     .filter(predicate -> Scalars.refersOnlyTo(predicate, branch.level() + 1))
                     .map(Scalars::localize)
@@ -107,7 +127,7 @@ final class JoinLowering {
                 right.findColumns(step.getRightKeys()),
                 residual,
                 outputColumns,
-                step.access());
+                chooseAccess(left, step));
         RowStream joined = left.moveTo(left.builder().add(join, left.node(), right.node()));
         return hasRightColumns
                 ? bindRightColumns(

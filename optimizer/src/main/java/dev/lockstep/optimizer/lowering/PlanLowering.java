@@ -1,5 +1,6 @@
 package dev.lockstep.optimizer.lowering;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.expression.Expression;
@@ -50,8 +51,18 @@ public final class PlanLowering {
                 .forEach(target -> lowering.sharedChainsByRoot
                         .computeIfAbsent(target.chain().root(), _ -> new LinkedHashSet<>())
                         .add(target));
+        lowering.sharedChainsByRoot.values().forEach(PlanLowering::removeJoinedTargets);
         families.forEach(family -> SinkLowering.addSink(family, lowering.openAllColumns(family.relation())));
         return lowering.builder.build();
+    }
+
+    /** A target that another target of its tree joins is needed before the tree is complete. */
+    private static void removeJoinedTargets(Set<RelationNode.Chained> targets) {
+        Set<RelationNode> joined = targets.stream()
+                .flatMap(target -> target.getInputs().stream())
+                .map(Relation::getNode)
+                .collect(toImmutableSet());
+        targets.removeIf(joined::contains);
     }
 
     private List<RelationNode.Chained> listChains(List<ViewFamily> families) {
@@ -134,13 +145,15 @@ public final class PlanLowering {
         return openAllColumns(relation).project(relation.getColumns());
     }
 
-    /** A tree may join a relation that is one of its own targets; that target is then lowered alone. */
+    /** A target that a tree needs through another relation, while that tree is being lowered, is lowered alone. */
     private RowStream lowerChain(RelationNode.Chained target) {
         if (!streams.containsKey(target)) {
-            Set<RelationNode.Chained> shared =
-                    isShared(target) ? sharedChainsByRoot.remove(target.chain().root()) : null;
-            ChainTree.lower(shared != null ? shared : Set.of(target), this::open, rules)
-                    .forEach(streams::putIfAbsent);
+            Relation root = target.chain().root();
+            Set<RelationNode.Chained> targets =
+                    sharedChainsByRoot.getOrDefault(root, Set.of()).contains(target)
+                            ? requireNonNull(sharedChainsByRoot.remove(root))
+                            : Set.of(target);
+            ChainTree.lower(targets, this::open, rules).forEach(streams::putIfAbsent);
         }
         return requireNonNull(streams.get(target));
     }

@@ -3,85 +3,81 @@ package dev.lockstep.optimizer.prejoin;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.prejoin.MergedTables.TableColumn;
-import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.JoinKind;
+import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Replaces several table lookups of one chain by one lookup of {@link MergedTables}.
+ * Replaces the lookups of dimensions in one chain by one lookup of the table that is extended by them.
  *
- * @param anchor the source whose step becomes that lookup; it precedes or is one of {@code dimensions}
- * @param dimensions the sources that the merged relation holds as if by LEFT joins
+ * @param owner the source that is the table. If it is a step, the new lookup replaces it; if it is the root, follows it.
+ * @param dimensions the sources that the extended table holds as if by LEFT joins
  */
-record ChainRewrite(RelationNode.Chained target, int anchor, List<Integer> dimensions) {
-    JoinStep getStep(int source) {
-        return target.chain().steps().get(source - 1);
-    }
-
-    boolean isAnchorADimension() {
-        return dimensions.contains(anchor);
-    }
-
+record ChainRewrite(RelationNode.Chained target, int owner, List<Integer> dimensions) {
     /** Returns the columns of the replaced sources that the chain refers to. */
     List<TableColumn> listUsedColumns() {
         List<Expression> expressions = new ArrayList<>(target.listOutputExpressions());
         expressions.addAll(target.chain().listFilterExpressions());
-        listKeptSources().forEach(source -> expressions.addAll(getStep(source).getChainExpressions()));
-        return Stream.concat(Stream.of(anchor), dimensions.stream())
+        listSources(false).forEach(source -> expressions.addAll(getStep(source).getChainExpressions()));
+        return listSources(true).stream()
                 .flatMap(source -> Scalars.getColumns(expressions, source).stream()
                         .map(column -> new TableColumn(getStep(source).relation(), column)))
                 .toList();
     }
 
-    /** Returns the target over {@code merged}, in which the column that {@code markers} gives is NULL if a table has no row. */
-    RelationNode.Chained apply(MergedTables merged, Function<Relation, TableColumn> markers) {
-        List<Integer> keptSources = listKeptSources();
-        List<Integer> order = Stream.concat(Stream.of(0, anchor), keptSources.stream())
-                .sorted()
-                .toList();
-        int mergedSource = order.indexOf(anchor);
+    /** Returns the target over {@code extended}, in which the column that {@code markers} gives is NULL if a table has no row. */
+    RelationNode.Chained apply(MergedTables extended, Function<Relation, TableColumn> markers) {
+        List<Integer> keptSources = listSources(false);
+        int newSource =
+                1 + (int) keptSources.stream().filter(source -> source < owner).count();
         UnaryOperator<Expression> translate = expression -> Scalars.mapColumns(expression, column -> {
             int source = Scalars.getSource(column);
-            return source == 0 || keptSources.contains(source)
-                    ? Scalars.createColumn(order.indexOf(source), Scalars.getColumn(column), column.type())
-                    : merged.referTo(
-                            new TableColumn(getStep(source).relation(), Scalars.getColumn(column)), mergedSource);
+            int position = keptSources.indexOf(source) + 1;
+            return source == 0 || position > 0
+                    ? Scalars.createColumn(
+                            position < newSource ? position : position + 1, Scalars.getColumn(column), column.type())
+                    : extended.referTo(
+                            new TableColumn(getStep(source).relation(), Scalars.getColumn(column)), newSource);
         });
-        List<JoinStep> steps = Scalars.mapAll(
-                order.subList(1, order.size()),
-                source -> source != anchor
-                        ? getStep(source)
-                        : merged.createStep(
-                                isAnchorADimension()
-                                        ? JoinKind.LEFT
-                                        : getStep(anchor).kind(),
-                                getStep(anchor).getLeftKeys()));
+        List<JoinStep> steps = new ArrayList<>(Scalars.mapAll(keptSources, this::getStep));
+        steps.add(newSource - 1, createStep(extended));
         List<Expression> matchTests = dimensions.stream()
                 .map(this::getStep)
                 .filter(step -> step.kind() != JoinKind.LEFT)
-                .map(step -> createMatchTest(step.kind(), merged.referTo(markers.apply(step.relation()), mergedSource)))
+                .map(step -> createMatchTest(step.kind(), extended.referTo(markers.apply(step.relation()), newSource)))
                 .toList();
-        JoinChain chain =
-                target.chain().withSteps(steps).mapExpressions(translate).addMatchTests(matchTests);
-        return target.rebuild(chain, translate);
+        return target.rebuild(
+                target.chain().withSteps(steps).mapExpressions(translate).addMatchTests(matchTests), translate);
+    }
+
+    private JoinStep createStep(MergedTables extended) {
+        if (owner != 0) {
+            return extended.createStep(getStep(owner).kind(), getStep(owner).getLeftKeys());
+        }
+        JoinStep lookup = extended.createStep(
+                JoinKind.INNER, MergedTables.of(target.chain().root()).getKeys());
+        return new JoinStep(lookup.relation(), lookup.kind(), lookup.keys(), List.of(), Operator.RightAccess.EXTENSION);
     }
 
     private static Expression createMatchTest(JoinKind kind, Expression marker) {
         return kind == JoinKind.ANTI ? Expressions.isNull(marker) : Scalars.createIsNotNull(marker);
     }
 
-    private List<Integer> listKeptSources() {
+    private JoinStep getStep(int source) {
+        return target.chain().steps().get(source - 1);
+    }
+
+    private List<Integer> listSources(boolean areReplaced) {
         return IntStream.rangeClosed(1, target.chain().steps().size())
-                .filter(source -> source != anchor && !dimensions.contains(source))
+                .filter(source -> (source == owner || dimensions.contains(source)) == areReplaced)
                 .boxed()
                 .toList();
     }

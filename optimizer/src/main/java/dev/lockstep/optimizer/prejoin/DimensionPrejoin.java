@@ -31,8 +31,8 @@ import java.util.stream.Stream;
  * of a dimension row touches the rows of {@code table} that refer to it, and their summed facts. That is cheap only for a
  * large dimension, so the rule requires a high-cardinality {@link ForeignKey}.
  *
- * <p>All dimensions of the key are merged by a full join, and chains that start at {@code table} use the merged relation
- * too, so that they all share one index of {@code table} by the key.
+ * <p>All dimensions of the key are merged by a full join, so that {@code table} is indexed by the key once. Aggregations
+ * that start at {@code table} probe the same result by their primary key, which needs neither an exchange nor state.
  */
 public final class DimensionPrejoin {
     private final ForeignKey key;
@@ -89,7 +89,9 @@ public final class DimensionPrejoin {
             }
         }
         List<Integer> sources = findDimensionSources(chain, 0);
-        return sources.contains(1) ? Optional.of(new ChainRewrite(target, 1, sources)) : Optional.empty();
+        return target instanceof RelationNode.Aggregation && !sources.isEmpty()
+                ? Optional.of(new ChainRewrite(target, 0, sources))
+                : Optional.empty();
     }
 
     private List<Integer> findDimensionSources(JoinChain chain, int owner) {
@@ -108,30 +110,20 @@ public final class DimensionPrejoin {
             List<ChainRewrite> rewrites,
             Relations relations,
             Map<RelationNode.Chained, RelationNode.Chained> replacements) {
-        List<ChainRewrite> factRewrites = rewrites.stream()
-                .filter(rewrite -> !rewrite.isAnchorADimension())
-                .toList();
-        if (factRewrites.stream().allMatch(rewrite -> rewrite.dimensions().isEmpty())) {
+        if (rewrites.stream()
+                .allMatch(
+                        rewrite -> rewrite.owner() == 0 || rewrite.dimensions().isEmpty())) {
             return;
         }
-        Set<TableColumn> factColumns = collectUsedColumns(factRewrites);
-        Map<Relation, TableColumn> markers = Maps.toMap(dimensions, dimension -> chooseMarker(dimension, factColumns));
-        MergedTables merged = MergedTables.joinOnPrimaryKey(
-                List.copyOf(dimensions),
-                Sets.union(collectUsedColumns(rewrites), Set.copyOf(markers.values())),
-                relations);
-        MergedTables extended = extendTable(merged, Sets.union(factColumns, Set.copyOf(markers.values())), relations);
-        rewrites.forEach(rewrite -> replacements.put(
-                rewrite.target(),
-                rewrite.apply(
-                        rewrite.isAnchorADimension() ? merged : extended,
-                        dimension -> requireNonNull(markers.get(dimension)))));
-    }
-
-    private static Set<TableColumn> collectUsedColumns(List<ChainRewrite> rewrites) {
-        return rewrites.stream()
+        Set<TableColumn> used = rewrites.stream()
                 .flatMap(rewrite -> rewrite.listUsedColumns().stream())
                 .collect(toImmutableSet());
+        Map<Relation, TableColumn> markers = Maps.toMap(dimensions, dimension -> chooseMarker(dimension, used));
+        Set<TableColumn> stored = Sets.union(used, Set.copyOf(markers.values()));
+        MergedTables extended = extendTable(
+                MergedTables.joinOnPrimaryKey(List.copyOf(dimensions), stored, relations), stored, relations);
+        rewrites.forEach(rewrite -> replacements.put(
+                rewrite.target(), rewrite.apply(extended, dimension -> requireNonNull(markers.get(dimension)))));
     }
 
     /** Prefers a column that is stored anyway, if it is never NULL and is text, which no increment turns into an error. */

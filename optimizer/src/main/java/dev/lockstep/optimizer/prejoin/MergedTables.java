@@ -91,7 +91,7 @@ record MergedTables(Relation relation, List<@Nullable TableColumn> columns, List
         return relations.select(JoinChain.of(relation, step), Scalars.concatenate(getKeys(), outputs));
     }
 
-    private List<Expression> getKeys() {
+    List<Expression> getKeys() {
         return Scalars.mapAll(keyColumns, relation.getColumns()::get);
     }
 }

@@ -116,8 +116,7 @@ public final class Scalars {
     /** Adds to {@code parts} the outermost non-constant subexpressions that refer to no source after {@code lastSource}. */
     public static void collectAvailableParts(Expression expression, int lastSource, Set<Expression> parts) {
         BitSet sources = getSources(expression);
-        if (sources.length() > lastSource + 1
-                || isDeferred(expression)) {
+        if (sources.length() > lastSource + 1 || isDeferred(expression)) {
             expression.children().forEach(child -> collectAvailableParts(child, lastSource, parts));
         } else if (!sources.isEmpty()) {
             parts.add(expression);

@@ -103,14 +103,30 @@ public sealed interface Operator {
     enum RightAccess {
         /** In the join's own state, which has any number of rows per key. */
         MULTIMAP,
-        /** In the join's own state, which has at most one row per key between timestamps. */
+        /** In the right input, an {@link Index} on the right keys, which several joins may share. */
         UNIQUE,
         /**
          * In the base table itself. The right input is a {@link Scan}, and the right keys are the table's primary key in
          * its declared order.
          */
-        TABLE
+        TABLE,
+        /**
+         * As {@link #UNIQUE}, where the index is computed from a base table and has exactly its primary keys. The left input
+         * is a {@link Scan} of that table or a {@link Combine} of one, and the left keys are the primary key in its declared
+         * order. The join has no state, because it finds left rows in the table.
+         */
+        EXTENSION;
+
+        boolean usesIndex() {
+            return this == UNIQUE || this == EXTENSION;
+        }
     }
+
+    /**
+     * Stores an input that has at most one row per key between timestamps, for joins to probe. dOut = dIn, consolidated,
+     * without the rows that have an error in a key.
+     */
+    record Index(List<Integer> keyColumns) implements Operator {}
 
     /**
      * In each partition, the {@code limit} rows after the first {@code offset}, with ties broken on the whole row. The

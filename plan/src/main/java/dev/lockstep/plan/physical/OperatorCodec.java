@@ -28,7 +28,8 @@ final class OperatorCodec {
         TOP_K,
         WINDOW,
         TEMPORAL_FILTER,
-        SINK
+        SINK,
+        INDEX
     }
 
     private enum TermTag {
@@ -55,6 +56,7 @@ final class OperatorCodec {
                         .writeList(combine.measures(), OperatorCodec::writeMeasure)
                         .writeBoolean(combine.hashed());
             case Operator.Exchange exchange -> writer.writeEnum(Tag.EXCHANGE).writeIntList(exchange.columns());
+            case Operator.Index index -> writer.writeEnum(Tag.INDEX).writeIntList(index.keyColumns());
             case Operator.Union _ -> writer.writeEnum(Tag.UNION);
             case Operator.Aggregate _ -> writer.writeEnum(Tag.AGGREGATE);
             case Operator.OrderedAggregate aggregate ->
@@ -92,6 +94,7 @@ final class OperatorCodec {
                 new Operator.Combine(
                         readExpressions(reader), reader.readList(OperatorCodec::readMeasure), reader.readBoolean());
             case EXCHANGE -> new Operator.Exchange(reader.readIntList());
+            case INDEX -> new Operator.Index(reader.readIntList());
             case UNION -> new Operator.Union();
             case AGGREGATE -> new Operator.Aggregate();
             case ORDERED_AGGREGATE ->

@@ -43,8 +43,13 @@ public final class PhysicalPlanBuilder {
         return add(operator, List.of(inputs));
     }
 
-    /** Adds an operator over nodes that this builder returned. */
+    /** Adds an operator over nodes that this builder returned, and the index of a join that needs one. */
     public PhysicalNode add(Operator operator, List<PhysicalNode> inputs) {
+        if (operator instanceof Operator.Join join
+                && join.rightAccess().usesIndex()
+                && !(inputs.getLast().operator() instanceof Operator.Index)) {
+            return add(join, inputs.getFirst(), add(new Operator.Index(join.rightKeys()), inputs.getLast()));
+        }
         return addNode(operator, inputs, OutputProperties.derive(operator, inputs));
     }
 
