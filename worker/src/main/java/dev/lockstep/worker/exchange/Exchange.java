@@ -73,7 +73,9 @@ public final class Exchange {
             neighbors.addAll(neighborsByHop.getLast());
         }
         for (int neighbor : neighbors) {
-            links.put(neighbor, new NeighborLink(messenger, startTimestamp, TOTAL_WINDOW_BYTES / neighbors.size()));
+            links.put(
+                    neighbor,
+                    new NeighborLink(messenger, neighbor, startTimestamp, TOTAL_WINDOW_BYTES / neighbors.size()));
         }
         updateLayout(layout);
         links.values().forEach(link -> sendStatus(link, link.getReplicas(), true, null));
@@ -122,7 +124,7 @@ public final class Exchange {
 
     public void handleMessage(Address source, ExchangeMessage message) {
         NeighborLink link = links.get(message.sourceGroup());
-        if (link == null) {
+        if (link == null || message.destinationGroup() != groupIndex) {
             return;
         }
         link.handleAcknowledgment(source, message.completedTimestamp());
@@ -152,7 +154,9 @@ public final class Exchange {
 
     public void handleStatus(Address source, ExchangeStatus status) {
         NeighborLink link = links.get(status.sourceGroup());
-        if (link != null && link.getReplicas().contains(source)) {
+        if (link != null
+                && status.destinationGroup() == groupIndex
+                && link.getReplicas().contains(source)) {
             link.handleStatus(source, status);
             if (status.isReplyRequested()) {
                 sendStatus(link, List.of(source), false, null);
@@ -203,7 +207,8 @@ public final class Exchange {
         }
         for (int neighbor : getNeighbors(round)) {
             List<Parcel> outgoing = parcelsByGroup.getOrDefault(neighbor, List.of());
-            ExchangeMessage message = new ExchangeMessage(generation, groupIndex, completedTimestamp, round, outgoing);
+            ExchangeMessage message =
+                    new ExchangeMessage(generation, groupIndex, neighbor, completedTimestamp, round, outgoing);
             getLink(neighbor).queueMessage(round, Messenger.encode(ExchangeMessage.TYPE, message));
         }
         transfer = new Transfer(round, parcelsByGroup.getOrDefault(groupIndex, List.of()), receiver);
@@ -256,7 +261,13 @@ public final class Exchange {
                     replicas,
                     ExchangeStatus.TYPE,
                     new ExchangeStatus(
-                            generation, groupIndex, completedTimestamp, retainedAfter, isReplyRequested, missingRound));
+                            generation,
+                            groupIndex,
+                            link.getGroupIndex(),
+                            completedTimestamp,
+                            retainedAfter,
+                            isReplyRequested,
+                            missingRound));
         }
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record ExchangeStatus(
         long generation,
         int sourceGroup,
+        int destinationGroup,
         long completedTimestamp,
         long retainedAfterTimestamp,
         boolean isReplyRequested,

@@ -43,6 +43,7 @@ final class NeighborLink {
     }
 
     private final Messenger messenger;
+    private final int groupIndex;
     private final long windowBytes;
     private final TreeMap<Round, Entry> entries = new TreeMap<>();
     private final Map<Address, Peer> peers = new LinkedHashMap<>();
@@ -50,8 +51,9 @@ final class NeighborLink {
     private long nextSequence;
     private long nextOffsetBytes;
 
-    NeighborLink(Messenger messenger, long startTimestamp, long windowBytes) {
+    NeighborLink(Messenger messenger, int groupIndex, long startTimestamp, long windowBytes) {
         this.messenger = messenger;
+        this.groupIndex = groupIndex;
         this.retainedAfterTimestamp = startTimestamp;
         this.windowBytes = windowBytes;
     }
@@ -61,6 +63,10 @@ final class NeighborLink {
         peers.keySet().retainAll(replicas);
         replicas.forEach(address ->
                 peers.computeIfAbsent(address, _ -> new Peer(address, retainedAfterTimestamp, getNowMillis())));
+    }
+
+    int getGroupIndex() {
+        return groupIndex;
     }
 
     Set<Address> getReplicas() {
