@@ -79,6 +79,21 @@ public final class DeltaTable {
         consolidator = newConsolidator;
     }
 
+    /** Splits a table that is still empty for {@code rowCount} rows, so that loading them rewrites few buckets. */
+    public void reserveRows(int rowCount) {
+        if (getRowCount() > 0) {
+            return;
+        }
+        while ((long) trie.getLeaves().size() * (MAX_BUCKET_ROWS * 3 / 4) < rowCount) {
+            List.copyOf(trie.getLeaves()).forEach(trie::splitLeaf);
+        }
+        for (Bucket bucket : trie.getLeaves()) {
+            placeRows(bucket, new long[0], 0, 0, MAX_BUCKET_ROWS);
+            bucket.rewriteCount =
+                    computeRewriteCount(bucket, rowCount / trie.getLeaves().size());
+        }
+    }
+
     /** Appends {@code count} rows, given as one array per key and value column. */
     public void appendRows(long[][] columns, int count) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
@@ -214,8 +229,7 @@ public final class DeltaTable {
             bucket.markIndex = markIndex;
             bucket.captureFrom = markIndex;
             bucket.lookupCount = 0;
-            // Buckets grow at the same rate, so equal thresholds would make all of them due in one step.
-            bucket.rewriteCount = count + count / 2 + (int) ((count * ((bucket.index * MULTIPLIER) >>> 56)) >>> 8);
+            bucket.rewriteCount = computeRewriteCount(bucket, count);
             return;
         }
         long[][] childWords = {words, new long[count * width]};
@@ -234,6 +248,11 @@ public final class DeltaTable {
         for (int child = 0; child < children.length; child++) {
             placeRows(children[child], childWords[child], markIndexes[child], counts[child], maxRowCount);
         }
+    }
+
+    /** Buckets grow at the same rate, so equal thresholds would make all of them due in one step. */
+    private static int computeRewriteCount(Bucket bucket, int rowCount) {
+        return rowCount + rowCount / 2 + (int) ((rowCount * ((bucket.index * MULTIPLIER) >>> 56)) >>> 8);
     }
 
     private boolean hasSeveralGroups(long[] words, int count) {

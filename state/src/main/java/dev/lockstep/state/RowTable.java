@@ -42,6 +42,9 @@ public final class RowTable {
     private @Nullable UndoLog undoLog;
     private int releasedRowLimit;
 
+    /** Whether every key of the last block was new, so that searching for the next block's keys is probably futile. */
+    private boolean isLoading;
+
     RowTable(StateStore store, String name, TableLayout layout) {
         this.name = name;
         this.layout = layout;
@@ -81,6 +84,13 @@ public final class RowTable {
                 + index.getSlots().getSizeBytes()
                 + (groups == null ? 0 : groups.getHeads().getSlots().getSizeBytes())
                 + (undoLog == null ? 0 : undoLog.getSizeBytes());
+    }
+
+    /** Prepares a table that is still empty for {@code rowCount} rows. */
+    public void reserveRows(int rowCount) {
+        if (storage.getRowLimit() == 0) {
+            index.getSlots().reserveEntries(rowCount);
+        }
     }
 
     /** Returns whether a row with this id exists. */
@@ -123,9 +133,15 @@ public final class RowTable {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
             int[] hashes = index.hashBlock(keyColumns, from, to);
-            if (index.findBlock(keyColumns, from, to, hashes, rows) > 0) {
+            int oldRowCount = getRowCount();
+            if (isLoading) {
+                index.getSlots().prefetchSlots(hashes, to - from, buffers);
+                Arrays.fill(rows, from, to, ABSENT);
+            }
+            if (isLoading || index.findBlock(keyColumns, from, to, hashes, rows) > 0) {
                 insertAbsent(keyColumns, from, to, hashes, rows);
             }
+            isLoading = getRowCount() - oldRowCount == KeyIndex.BLOCK_SIZE;
             tracker.prefetchFlags(rows, from, to, buffers);
         }
     }

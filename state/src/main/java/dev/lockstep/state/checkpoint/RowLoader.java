@@ -31,7 +31,8 @@ final class RowLoader {
         this.range = range;
         this.isRescaled = !source.range().equals(range);
         for (CheckpointManifest.Table entry : source.tables()) {
-            BiConsumer<ByteReader, Boolean> blockLoader = openTable(store, entry);
+            BiConsumer<ByteReader, Boolean> blockLoader =
+                    openTable(store, entry, source.range().count());
             boolean isLoaded = switch (entry.layout().partitioning().kind()) {
                 case HASHED -> true;
                 case REPLICATED -> isFirstSource;
@@ -54,12 +55,17 @@ final class RowLoader {
         }
     }
 
-    private BiConsumer<ByteReader, Boolean> openTable(StateStore store, CheckpointManifest.Table entry) {
+    private BiConsumer<ByteReader, Boolean> openTable(
+            StateStore store, CheckpointManifest.Table entry, int sourceShardCount) {
+        int expectedRowCount =
+                (int) Math.min(Integer.MAX_VALUE, (long) entry.rowCount() * sourceShardCount / range.count());
         if (!entry.isDeltaTable()) {
             RowTable table = store.openTable(entry.name(), entry.layout());
+            table.reserveRows(expectedRowCount);
             return (block, isRemoval) -> loadRows(decodeBlock(block, entry.layout(), isRemoval), table, isRemoval);
         }
         DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
+        table.reserveRows(expectedRowCount);
         return (block, isRemoval) -> {
             Batch batch = decodeBlock(block, entry.layout(), isRemoval);
             table.appendRows(batch.getColumns(), batch.getRowCount());

@@ -58,6 +58,25 @@ public final class HashIndex {
         return ((long) partitionCount * Long.BYTES) << slotBits;
     }
 
+    /** Sizes an empty index for {@code entryCount} entries, so that loading them rehashes little. */
+    public void reserveEntries(int entryCount) {
+        free();
+        slotBits = MIN_SLOT_BITS;
+        while (slotBits < MAX_SLOT_BITS && getCapacity(0) < entryCount) {
+            slotBits++;
+        }
+        directoryBits = 0;
+        while (((long) getCapacity(1) << directoryBits) < entryCount) {
+            directoryBits++;
+        }
+        partitionCount = 1 << directoryBits;
+        partitions = new Partition[partitionCount];
+        directory = new long[partitionCount];
+        for (int prefix = 0; prefix < partitionCount; prefix++) {
+            createPartition(prefix, directoryBits);
+        }
+    }
+
     /** Returns a row stored under {@code hash}, or -1. */
     private int findFirst(int hash) {
         long entry = directory[getDirectoryIndex(hash)];
