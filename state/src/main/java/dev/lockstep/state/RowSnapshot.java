@@ -54,7 +54,8 @@ public final class RowSnapshot {
     public static void lookUp(StateStore store, RowTable table, long timestamp, long[] prefix, Batch result) {
         RowSnapshot snapshot = new RowSnapshot(store, table, timestamp);
         IntSet candidates = snapshot.findCandidates(prefix);
-        snapshot.undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
+        long rowMask = candidates.intStream().mapToLong(row -> 1L << row).reduce(0, (mask, bit) -> mask | bit);
+        snapshot.undoLog.visitRowEntriesAfter(timestamp, rowMask, entry -> {
             if (candidates.contains(UndoLog.getRow(entry))) {
                 snapshot.indexEntry(entry);
             }
@@ -107,6 +108,9 @@ public final class RowSnapshot {
             for (int row = table.findGroup(prefix); row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
                 candidates.add(row);
             }
+        }
+        if (!undoLog.hasRemovalAfter(timestamp)) {
+            return candidates;
         }
         undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
             if (UndoLog.getCode(entry) == UndoLog.REMOVED

@@ -41,6 +41,7 @@ final class UndoLog {
     private final int width;
     private final List<Block> blocks = new ArrayList<>();
     private long stepTimestamp;
+    private long lastRemovalTimestamp;
     private int stepRowLimit;
     private long writeAddress;
 
@@ -118,6 +119,7 @@ final class UndoLog {
             return;
         }
         reserve(1 + width);
+        lastRemovalTimestamp = stepTimestamp;
         append(toHeader(row, REMOVED, 0));
         for (int column = 0; column < width; column++) {
             long word = Memory.getWord(rowAddress, column);
@@ -158,6 +160,24 @@ final class UndoLog {
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    /** Visits the entries after {@code timestamp} of the rows whose bit {@code row % 64} is set in {@code rowMask}. */
+    void visitRowEntriesAfter(long timestamp, long rowMask, EntryVisitor visitor) {
+        for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
+            long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
+            for (long entry = block.findStepAfter(timestamp);
+                    entry < endAddress;
+                    entry += getWordCount(entry) * Long.BYTES) {
+                if ((rowMask >>> getRow(entry) & 1) != 0 && getCode(entry) != STEP) {
+                    visitor.visit(entry);
+                }
+            }
+        }
+    }
+
+    boolean hasRemovalAfter(long timestamp) {
+        return lastRemovalTimestamp > timestamp;
     }
 
     long getSizeBytes() {

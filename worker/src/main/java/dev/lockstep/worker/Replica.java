@@ -26,6 +26,7 @@ import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+    private static final long OVERLOADED_STEP_MICROS = 250_000;
+    private static final int YIELD_DIVISOR = 4;
 
     private final WorkerContext context;
     private final int groupIndex;
@@ -56,7 +60,9 @@ final class Replica {
     private Catalog catalog = Catalog.EMPTY;
     private long completedTimestamp;
     private long catalogChangeTimestamp;
+    private long flaggedTimestamp;
     private boolean isBackfilling;
+    private boolean isYielding;
 
     /** Starts restoring the checkpoint of {@code topology}. */
     Replica(WorkerContext context, Topology topology, Layout layout) {
@@ -80,7 +86,7 @@ final class Replica {
                 new FeedHistory(environment.getClock(), blobs, configuration.historyBufferBytes(), this::startNextStep);
         publisher = new OutputPublisher(
                 messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
-        reads = new ReadService(threads, start);
+        reads = new ReadService(environment.getClock(), threads, start);
         checkpointer = new Checkpointer(
                 environment,
                 blobs,
@@ -222,7 +228,7 @@ final class Replica {
         }
         inputs.prefetchInput();
         TimestampRecord next = inputs.peekRecord();
-        if (phase != Phase.RUNNING || next == null || !driver.isIdle() || history.isFull()) {
+        if (phase != Phase.RUNNING || next == null || !driver.isIdle() || isYielding || history.isFull()) {
             return;
         }
         if (next.catalog() != null || isBackfilling) {
@@ -261,7 +267,26 @@ final class Replica {
         if (record.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
             checkpointer.handleCheckpoint(completedTimestamp, isNeeded && isWriter(), catalogChangeTimestamp);
+            flaggedTimestamp = completedTimestamp;
         }
+        yieldToCheckpoint();
         startNextStep();
+    }
+
+    /**
+     * Under overload, steps are long and leave no gaps for the slices of a checkpoint, so recovery time would grow without
+     * bound. Both replicas then pause alike, so that the writer does not fall behind its peer.
+     */
+    private void yieldToCheckpoint() {
+        long stepMicros = driver.getActiveMicros();
+        if (flaggedTimestamp > topology.checkpoint().timestamp() && stepMicros > OVERLOADED_STEP_MICROS) {
+            isYielding = true;
+            context.getEnvironment()
+                    .getScheduler()
+                    .schedule(Duration.ofMillis(stepMicros / 1_000 / YIELD_DIVISOR), () -> {
+                        isYielding = false;
+                        startNextStep();
+                    });
+        }
     }
 }

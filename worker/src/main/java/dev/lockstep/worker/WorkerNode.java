@@ -2,7 +2,6 @@ package dev.lockstep.worker;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.state.memory.MemoryBudget;
@@ -19,6 +18,7 @@ import dev.lockstep.worker.input.RecordMessage;
 import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.Subscription;
 import dev.lockstep.worker.read.GroupStatistics;
+import dev.lockstep.worker.read.ReadService;
 import dev.lockstep.worker.read.ShardRead;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.status.HeartbeatRelay;
@@ -116,8 +116,8 @@ public final class WorkerNode {
     }
 
     private void registerRequestHandlers() {
-        messenger.register(ShardRead.LOOKUP, this::readShard);
-        messenger.register(ShardRead.SCAN, this::readShard);
+        messenger.register(ShardRead.LOOKUP, (_, read) -> getReadService(read).lookUp(read));
+        messenger.register(ShardRead.SCAN, (_, read) -> getReadService(read).scan(read));
         messenger.register(HistoryRequest.TYPE, this::readHistory);
         messenger.register(
                 GroupStatistics.TYPE,
@@ -139,10 +139,9 @@ public final class WorkerNode {
         });
     }
 
-    private CompletableFuture<ReadPage> readShard(Address source, ShardRead read) {
+    private ReadService getReadService(ShardRead read) {
         return getRunningReplica(read.generation(), layout -> layout.getGroupOfShard(read.shardIndex()))
-                .getReads()
-                .read(read);
+                .getReads();
     }
 
     private CompletableFuture<HistoryPage> readHistory(Address source, HistoryRequest request) {

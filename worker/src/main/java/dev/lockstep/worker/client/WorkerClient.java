@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Create one for each node and call it on the event loop, where its callbacks and futures also run. Requests are
  * hedged between replicas and retried for up to 10 s, after which they fail with a retryable {@link LockstepException}.
+ * {@code OVERLOADED} is passed on at once.
  */
 public final class WorkerClient {
     private static final Duration TOPOLOGY_POLL_INTERVAL = Duration.ofMillis(250);
@@ -199,7 +200,9 @@ public final class WorkerClient {
         environment.whenComplete(attempt, result::complete, cause -> {
             LockstepException failure = LockstepException.from(cause);
             long elapsedMillis = environment.getClock().getMonotonicMillis() - startMillis;
-            if (failure.getCode().isRetryable() && elapsedMillis < RETRY_TIMEOUT_MILLIS) {
+            if (failure.getCode().isRetryable()
+                    && failure.getCode() != ErrorCode.OVERLOADED
+                    && elapsedMillis < RETRY_TIMEOUT_MILLIS) {
                 Duration delay = Duration.ofMillis(Math.clamp(elapsedMillis / 2, 10, 500));
                 environment.getScheduler().schedule(delay, () -> startAttempt(call, result, startMillis));
             } else {

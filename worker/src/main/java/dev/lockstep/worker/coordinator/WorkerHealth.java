@@ -29,6 +29,9 @@ final class WorkerHealth {
     /** A replica that trails the fastest by more than this is not merely sampled at a bad moment. */
     private static final long BEHIND_LAG_MILLIS = 3_000;
 
+    /** Lag changes a step at a time, and heartbeats sample it at different moments; under overload, steps are long. */
+    private static final int STEP_TOLERANCE = 4;
+
     private static final int RESPONSIVE_INTERVALS = 5;
     private static final long QUARANTINE_MILLIS = 600_000;
 
@@ -45,6 +48,7 @@ final class WorkerHealth {
     private long lastRefreshMillis;
     private long lastArrivalMillis;
     private long minLagMillis;
+    private long stepMillis;
 
     WorkerHealth(Clock clock, CoordinatorConfiguration configuration) {
         this.clock = clock;
@@ -157,16 +161,18 @@ final class WorkerHealth {
         return replica != null
                 && replica.phase() == Phase.RUNNING
                 && replica.lagMillis() != Long.MAX_VALUE
-                && replica.lagMillis() - minLagMillis <= toleranceMillis;
+                && replica.lagMillis() - minLagMillis <= toleranceMillis + STEP_TOLERANCE * stepMillis;
     }
 
     /** A straggler is behind, and no closer than a timeout earlier; a replica that is catching up gets closer. */
     private void detectStragglers(Layout layout, long nowMillis) {
-        minLagMillis = getReplicas(layout)
+        List<ReplicaStatus> running = getReplicas(layout)
                 .filter(replica -> replica.phase() == Phase.RUNNING)
-                .mapToLong(ReplicaStatus::lagMillis)
-                .min()
-                .orElse(0);
+                .toList();
+        minLagMillis =
+                running.stream().mapToLong(ReplicaStatus::lagMillis).min().orElse(0);
+        stepMillis =
+                running.stream().mapToLong(ReplicaStatus::activeMicros).min().orElse(0) / 1_000;
         for (Address worker : layout.getWorkers()) {
             ReplicaStatus replica = findReplica(layout, worker);
             if (replica == null || replica.phase() != Phase.RUNNING || isKeepingUp(layout, worker)) {

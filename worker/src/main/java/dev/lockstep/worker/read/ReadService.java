@@ -5,11 +5,13 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.shard.ShardThread;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -20,12 +22,18 @@ public final class ReadService {
     /** A replica that is further behind a read than this refuses it, so that the caller asks the other at once. */
     private static final long MAX_WAIT_MILLIS = 2_000;
 
+    private static final long LOOKUP_EXPIRY_MILLIS = 500;
+    private static final int LOOKUP_EXPIRY_STEP_COUNT = 3;
+
+    private final Clock clock;
     private final List<ShardThread> threads;
     private final TreeMap<Long, CompletableFuture<Long>> awaitedTimestamps = new TreeMap<>();
+    private final AtomicLong stepCount = new AtomicLong();
     private long completedTimestamp;
     private int pendingReadCount;
 
-    public ReadService(List<ShardThread> threads, long startTimestamp) {
+    public ReadService(Clock clock, List<ShardThread> threads, long startTimestamp) {
+        this.clock = clock;
         this.threads = threads;
         this.completedTimestamp = startTimestamp;
     }
@@ -33,12 +41,40 @@ public final class ReadService {
     /** Releases the reads that wait for {@code timestamp} or an earlier one. */
     public void completeTimestamp(long timestamp) {
         completedTimestamp = timestamp;
+        stepCount.incrementAndGet();
         while (!awaitedTimestamps.isEmpty() && awaitedTimestamps.firstKey() <= timestamp) {
             awaitedTimestamps.pollFirstEntry().getValue().complete(timestamp);
         }
     }
 
-    public CompletableFuture<ReadPage> read(ShardRead read) {
+    /**
+     * Reads one key. A lookup costs more the further the shard has moved on, so a backlog of them would never clear: one
+     * that has been passed over for a while is refused instead.
+     */
+    public CompletableFuture<ReadPage> lookUp(ShardRead read) {
+        long expiryMillis = clock.getMonotonicMillis() + LOOKUP_EXPIRY_MILLIS;
+        long expiryStepCount = stepCount.get() + LOOKUP_EXPIRY_STEP_COUNT;
+        long startTimestamp = Math.max(completedTimestamp, read.timestamp());
+        return submitRead(read, shard -> {
+            if (shard.getTimestamp() > startTimestamp
+                    && stepCount.get() > expiryStepCount
+                    && clock.getMonotonicMillis() > expiryMillis) {
+                throw LockstepException.format(
+                        ErrorCode.OVERLOADED, "the lookup waited for over expiryMillis=%d", LOOKUP_EXPIRY_MILLIS);
+            }
+            return readPage(shard, read);
+        });
+    }
+
+    public CompletableFuture<ReadPage> scan(ShardRead read) {
+        return submitRead(read, shard -> readPage(shard, read));
+    }
+
+    private static ReadPage readPage(Shard shard, ShardRead read) {
+        return shard.read(ReadRequest.decode(read.request()));
+    }
+
+    private CompletableFuture<ReadPage> submitRead(ShardRead read, Function<Shard, ReadPage> task) {
         if (read.timestamp() - completedTimestamp > MAX_WAIT_MILLIS) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
@@ -47,7 +83,7 @@ public final class ReadService {
                     completedTimestamp);
         }
         ShardThread thread = threads.get(read.shardIndex() % threads.size());
-        Function<Shard, ReadPage> task = shard -> shard.read(ReadRequest.decode(read.request()));
+
         return admitRead(() -> read.timestamp() <= completedTimestamp
                 ? thread.runInBackground(task)
                 : awaitedTimestamps
