@@ -41,8 +41,8 @@ final class Admission {
     }
 
     /** Sets the subscriber's cursors, and returns the errors of its views there. */
-    CompletableFuture<List<FeedEvent.ViewError>> admitSubscriber(Subscriber subscriber) {
-        return source.acquireStrictSnapshot().thenCompose(snapshot -> {
+    CompletableFuture<List<FeedEvent.ViewError>> admitSubscriber(Subscriber subscriber, Snapshot strict) {
+        return CompletableFuture.completedFuture(strict).thenCompose(snapshot -> {
             checkRequest(subscriber, snapshot);
             Long afterTimestamp = subscriber.request.afterTimestamp();
             subscriber.setCursor(afterTimestamp == null ? snapshot.timestamp() : afterTimestamp);

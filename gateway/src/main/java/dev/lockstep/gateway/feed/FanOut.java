@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -157,11 +156,7 @@ final class FanOut {
         Subscriber subscriber = member.subscriber();
         for (DeltaBuffer buffer : member.buffers()) {
             if (buffer.topic.filterError != null) {
-                subscriber.fail(LockstepException.format(
-                        buffer.topic.filterError,
-                        "the filter of view \"%s\" failed on a row: %s",
-                        buffer.topic.view.name(),
-                        buffer.topic.filterError.getWireName()));
+                subscriber.fail(buffer.topic.createFilterFailure(buffer.topic.filterError));
             }
         }
         if (!subscriber.isClosed() && (!isDue || subscriber.isWritable())) {

@@ -11,7 +11,6 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /**
  * The gateway's feeds. A subscriber passes through {@link Admission}, a {@link SnapshotStream} unless it has a cursor,
@@ -31,29 +29,26 @@ public final class FeedHub implements FeedService {
     /** How long the deltas of a view keep arriving after its last subscriber has left. */
     private static final long VIEW_LINGER_MILLIS = 60_000;
 
-    private static final long MAX_SNAPSHOT_WAIT_MILLIS = 500;
     /** A gateway this far behind skips live timestamps, which then come from history, instead of queueing them. */
     private static final int MAX_QUEUED_TIMESTAMP_COUNT = 256;
 
     private final FeedContext context;
-    private final Admission admission;
+    private final AdmissionQueue admissionQueue;
     private final SnapshotPages snapshotPages;
     private final Dispatcher dispatcher;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
     private final Map<Subscriber, Runnable> blockedSubscribers = new HashMap<>();
-    private final List<Subscriber> snapshotQueue = new ArrayList<>();
     private final Set<Integer> liveViewIds = new TreeSet<>();
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
     private final Counter blockCounter;
-    private long snapshotQueueSinceMillis;
     private long viewsPrunedMillis;
     /** The views that had a subscriber at the last pruning. */
     private Set<Integer> recentViewIds = new HashSet<>();
 
     public FeedHub(Environment environment, FeedSource source) {
         context = new FeedContext(environment, source, environment.createComputeExecutor("feed-live"));
-        admission = new Admission(source);
         snapshotPages = new SnapshotPages(context);
+        admissionQueue = new AdmissionQueue(context, snapshotPages, this::startFeed);
         dispatcher = new Dispatcher(context, this::runWhenWritable);
         MeterRegistry metrics = environment.getMetrics();
         metrics.gaugeCollectionSize("lockstep.gateway.subscribers", Tags.empty(), subscribers);
@@ -89,7 +84,7 @@ public final class FeedHub implements FeedService {
             context.liveExecutor().execute(() -> {
                 queuedTimestampCount.decrementAndGet();
                 dispatcher.publishTimestamp(completed);
-                startSnapshots();
+                admissionQueue.startGroup();
                 pruneViews();
             });
         }
@@ -110,48 +105,20 @@ public final class FeedHub implements FeedService {
 
     private void addSubscriber(Subscriber subscriber) {
         subscribers.add(subscriber);
-        if (subscriber.request.afterTimestamp() != null) {
-            admitSubscriber(subscriber, _ -> dispatcher.addSubscriber(subscriber));
+        admissionQueue.addSubscriber(subscriber);
+    }
+
+    private void startFeed(Subscriber subscriber, List<FeedEvent.ViewError> errors) {
+        if (liveViewIds.addAll(subscriber.getViewIds())) {
+            context.source().setLiveViews(new TreeSet<>(liveViewIds));
+        }
+        subscriber.start();
+        Runnable dispatch = () -> dispatcher.addSubscriber(subscriber);
+        if (subscriber.request.afterTimestamp() == null) {
+            new SnapshotStream(context, snapshotPages, subscriber, errors, this::runWhenWritable, dispatch).start();
         } else {
-            snapshotQueueSinceMillis =
-                    snapshotQueue.isEmpty() ? context.getMonotonicMillis() : snapshotQueueSinceMillis;
-            snapshotQueue.add(subscriber);
-            startSnapshots();
+            dispatch.run();
         }
-    }
-
-    /** While snapshot reads are queueing, newcomers wait, so that they get one timestamp and share its pages. */
-    private void startSnapshots() {
-        if (snapshotPages.isSaturated()
-                && context.getMonotonicMillis() - snapshotQueueSinceMillis < MAX_SNAPSHOT_WAIT_MILLIS) {
-            return;
-        }
-        for (Subscriber subscriber : snapshotQueue) {
-            admitSubscriber(
-                    subscriber,
-                    errors -> new SnapshotStream(
-                                    context,
-                                    snapshotPages,
-                                    subscriber,
-                                    errors,
-                                    this::runWhenWritable,
-                                    () -> dispatcher.addSubscriber(subscriber))
-                            .start());
-        }
-        snapshotQueue.clear();
-    }
-
-    private void admitSubscriber(Subscriber subscriber, Consumer<List<FeedEvent.ViewError>> continuation) {
-        context.whenComplete(
-                admission.admitSubscriber(subscriber),
-                errors -> {
-                    if (liveViewIds.addAll(subscriber.getViewIds())) {
-                        context.source().setLiveViews(new TreeSet<>(liveViewIds));
-                    }
-                    subscriber.start();
-                    continuation.accept(errors);
-                },
-                subscriber::fail);
     }
 
     private void runWhenWritable(Subscriber subscriber, Runnable continuation) {

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
@@ -50,6 +51,11 @@ final class Topic {
 
     boolean isUnfiltered() {
         return key == null && residual == null;
+    }
+
+    LockstepException createFilterFailure(ErrorCode code) {
+        return LockstepException.format(
+                code, "the filter of view \"%s\" failed on a row: %s", view.name(), code.getWireName());
     }
 
     /** Tests a row that is known to have the topic's key. */

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -96,11 +96,13 @@ class FeedHubTest {
     @Test
     void sharesSnapshotsAndHistoryReadsBetweenSubscribers() {
         startHealthyHub();
-        List<CheckingSubscriber> subscribers = Stream.generate(() -> subscribe(250, bindView(1, null)))
-                .limit(200)
+        List<CheckingSubscriber> subscribers = IntStream.range(0, 200)
+                .mapToObj(key -> subscribe(250, bindView(1, "key = " + key % 50)))
                 .toList();
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(source.snapshotReadCount).isLessThanOrEqualTo(3);
+        assertThat(source.snapshotReadCount)
+                .as("a few lone subscribers, then one read for all")
+                .isLessThanOrEqualTo(10);
         subscribers.forEach(CheckingSubscriber::disconnect);
         simulation.runFor(Duration.ofSeconds(30));
         source.historyReadCount = 0;
