@@ -121,6 +121,20 @@ class RowTableTest {
     }
 
     @Test
+    void exceedsTheBudgetWhenTheSpillFileCannotBeWritten(@TempDir Path directory) {
+        MemoryBudget brokenBudget = MemoryBudget.create(0, directory);
+        brokenBudget.close();
+        try (StateStore brokenStore = new StateStore(pool, brokenBudget)) {
+            RowTable table = brokenStore.openTable("t", TableLayout.of(1, 31));
+            int[] rows = new int[20_000];
+            table.findOrInsertAll(new long[][] {LongStream.range(0, rows.length).toArray()}, rows.length, rows);
+
+            assertThat(table.getRowCount()).isEqualTo(rows.length);
+            assertThat(brokenBudget.getSpilledBytes()).isZero();
+        }
+    }
+
+    @Test
     void rejectsAnotherLayoutForAnOpenTable() {
         store.openTable("t", TableLayout.of(1, 1));
 

@@ -19,7 +19,7 @@ import java.util.List;
  */
 public record CheckpointManifest(
         long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     /**
      * Stored bytes.

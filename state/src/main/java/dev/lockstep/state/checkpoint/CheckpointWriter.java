@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class CheckpointWriter implements AutoCloseable {
-    private static final int MAX_CHAIN_LENGTH = 16;
+    private static final int MAX_CHAIN_LENGTH = 256;
     private static final int SLICE_BYTES = 96 << 10;
 
     private final StateStore store;

@@ -1,8 +1,12 @@
 package dev.lockstep.state.memory;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The limit on one node's native state memory, shared by its shards. Rows and indexes beyond it are backed by a file,
@@ -10,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class MemoryBudget implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
+
     /** Cold data may take one part in this many of the limit, so that history never displaces keyed rows. */
     private static final int COLD_DIVISOR = 16;
 
@@ -17,6 +23,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final @Nullable SpillFile spillFile;
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
+    private final AtomicBoolean hasSpillFailed = new AtomicBoolean();
     private final AtomicLong spilledBytes = new AtomicLong();
 
     private MemoryBudget(long limitBytes, @Nullable SpillFile spillFile) {
@@ -62,9 +69,17 @@ public final class MemoryBudget implements AutoCloseable {
         boolean isExhausted = residentBytes.get() + Libc.HUGE_PAGE_BYTES > limitBytes
                 || (isCold && residentColdBytes.get() >= limitBytes / COLD_DIVISOR);
         if (spillFile != null && isExhausted) {
-            long offset = spillFile.mapExtent(address);
-            spilledBytes.addAndGet(Libc.HUGE_PAGE_BYTES);
-            return offset;
+            try {
+                long offset = spillFile.mapExtent(address);
+                spilledBytes.addAndGet(Libc.HUGE_PAGE_BYTES);
+                hasSpillFailed.set(false);
+                return offset;
+            } catch (UncheckedIOException failure) {
+                // A step cannot be refused, and a restart would meet the same disk.
+                if (!hasSpillFailed.getAndSet(true)) {
+                    LOGGER.warn("Exceeding the memory budget of limitBytes={}: {}", limitBytes, failure.getMessage());
+                }
+            }
         }
         addResidentExtents(1, isCold);
         return -1;

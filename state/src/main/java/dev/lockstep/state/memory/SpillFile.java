@@ -66,7 +66,7 @@ final class SpillFile implements AutoCloseable {
             }
         } catch (IOException cause) {
             freeExtent(offset);
-            throw new UncheckedIOException("cannot extend the spill file at offset=" + offset, cause);
+            throw new UncheckedIOException("cannot extend the spill file at offset=" + offset + ": " + cause, cause);
         }
     }
 

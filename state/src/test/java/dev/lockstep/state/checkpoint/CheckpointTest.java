@@ -72,7 +72,7 @@ class CheckpointTest {
     }
 
     @Test
-    void extendsTheChainAfterARestoreAndBoundsItsLength() {
+    void extendsTheChainAfterARestoreAndBoundsItsSize() {
         Random random = new Random(1);
         StateStore store = createStore();
         runStep(List.of(store), random, 20_000);
@@ -81,13 +81,16 @@ class CheckpointTest {
         List<Integer> partCounts = new ArrayList<>();
         for (int round = 0; round < 20; round++) {
             store = restore(WHOLE, List.of(manifest));
-            runStep(List.of(store), random, 20);
+            runStep(List.of(store), random, 2000);
             manifest = writeCheckpoint(store, WHOLE, manifest);
+            assertThat(manifest.rowParts().stream()
+                            .mapToInt(CheckpointManifest.Part::sizeBytes)
+                            .sum())
+                    .isLessThan(3 * fullBytes);
             partCounts.add(manifest.rowParts().size());
         }
 
-        assertThat(partCounts).startsWith(2, 3).contains(1).allMatch(count -> count <= 16);
-        assertThat(manifest.rowParts().getLast().sizeBytes()).isLessThan(fullBytes / 20);
+        assertThat(partCounts).startsWith(2, 3).contains(1);
         assertThat(readRows(restore(WHOLE, List.of(manifest)))).isEqualTo(model.copyRows());
     }
 
