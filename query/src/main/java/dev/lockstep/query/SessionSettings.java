@@ -19,6 +19,11 @@ public final class SessionSettings {
     private static final String MAX_STALENESS = "max_staleness";
     private static final String MIN_TIMESTAMP = "min_timestamp";
     private static final String STATEMENT_TIMEOUT = "statement_timeout";
+    private static final String ISOLATION = "transaction_isolation";
+    private static final String READ_ONLY = "transaction_read_only";
+    private static final String DEFAULT_PREFIX = "default_";
+    private static final String ISOLATION_LEVEL = "read (un)?committed|repeatable read|serializable";
+    private static final String BOOLEAN = "on|off|true|false";
     private static final String OFF = "off";
     private static final String DURATION = "\\d{1,12}(\\.\\d+)? *[a-z]*";
 
@@ -40,9 +45,10 @@ public final class SessionSettings {
             .put("timezone", defineFixed("UTC", "(etc/)?(utc|gmt)|[+-]?0+(:00)?"))
             .put("standard_conforming_strings", defineFixed("on", "on|true"))
             .put("synchronous_commit", defineFixed("on", "on|true|off|false|local"))
-            .put("default_transaction_isolation", defineFixed("repeatable read", "read (un)?committed|repeatable read"))
-            .put("transaction_isolation", defineFixed("repeatable read", "read (un)?committed|repeatable read"))
-            .put("default_transaction_read_only", defineFixed(OFF, "off|false"))
+            .put(DEFAULT_PREFIX + ISOLATION, defineMutable("read committed", ISOLATION_LEVEL))
+            .put(ISOLATION, defineMutable("read committed", ISOLATION_LEVEL))
+            .put(DEFAULT_PREFIX + READ_ONLY, defineMutable(OFF, BOOLEAN))
+            .put(READ_ONLY, defineMutable(OFF, BOOLEAN))
             .put("server_version", defineConstant("15.0"))
             .put("server_version_num", defineConstant("150000"))
             .put("server_encoding", defineConstant("UTF8"))
@@ -59,7 +65,12 @@ public final class SessionSettings {
 
     /** Returns a setting's value; the name is in lower case. */
     public String getValue(String name) {
-        return values.getOrDefault(name, getSetting(name).defaultValue());
+        boolean isTransactionMode = name.equals(ISOLATION) || name.equals(READ_ONLY);
+        return values.getOrDefault(
+                name,
+                isTransactionMode
+                        ? getValue(DEFAULT_PREFIX + name)
+                        : getSetting(name).defaultValue());
     }
 
     /** Sets a value, or the default if it is null, until the end of the transaction if {@code isLocal}. */
@@ -81,6 +92,17 @@ public final class SessionSettings {
         }
         valuesAfterCommit = null;
         valuesAfterRollback = null;
+    }
+
+    boolean isReadOnly() {
+        String value = getValue(READ_ONLY);
+        return value.equalsIgnoreCase("on") || value.equalsIgnoreCase("true");
+    }
+
+    /** Returns whether PostgreSQL would abort the transaction when a concurrent one changes what it has read. */
+    boolean requiresConflictDetection() {
+        String level = getValue(ISOLATION);
+        return level.equalsIgnoreCase("serializable") || level.equalsIgnoreCase("repeatable read");
     }
 
     long getStatementTimeoutMillis() {

@@ -19,25 +19,22 @@ final class SessionTransaction {
     private final Backend backend;
     private final Waiter waiter;
     private final PendingWrites writes;
+    private final SessionSettings settings;
     private final long startTimestamp = System.currentTimeMillis();
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
-    private boolean isReadOnly;
 
     /** {@code writes} is empty; sessions reuse its buffers between transactions. */
-    SessionTransaction(Backend backend, Waiter waiter, PendingWrites writes) {
+    SessionTransaction(Backend backend, Waiter waiter, PendingWrites writes, SessionSettings settings) {
         this.backend = backend;
         this.waiter = waiter;
         this.writes = writes;
+        this.settings = settings;
     }
 
     /** Returns the value of {@code now()} outside views: the snapshot's timestamp, or the time of the start. */
     long getNowTimestamp() {
         return snapshot != null ? snapshot.timestamp() : startTimestamp;
-    }
-
-    void setReadOnly() {
-        isReadOnly = true;
     }
 
     PendingWrites openWrites() {
@@ -94,6 +91,11 @@ final class SessionTransaction {
     /** Commits the DDL and then the writes. Returns the writes' timestamp, if there are any. */
     OptionalLong commit() {
         boolean hasWrites = !writes.getWrittenTableIds().isEmpty();
+        if (hasWrites && snapshot != null && settings.requiresConflictDetection()) {
+            throw new LockstepException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because writes never abort on a conflict");
+        }
         if (pendingCatalog != null) {
             pendingCatalog.commit(backend, waiter, !hasWrites);
         }
@@ -117,7 +119,7 @@ final class SessionTransaction {
     }
 
     private void checkWritable() {
-        if (isReadOnly) {
+        if (settings.isReadOnly()) {
             throw new LockstepException(ErrorCode.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
         }
     }

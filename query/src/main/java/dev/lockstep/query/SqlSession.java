@@ -209,6 +209,7 @@ public final class SqlSession {
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
             case Statement.ExplainView explain -> new Explainer(backend, waiter).explainView(explain);
             case Statement.Begin begin -> beginBlock(begin);
+            case Statement.SetTransactionModes set -> applyModes(set.modes(), "SET");
             case Statement.Commit _ -> commit();
             case Statement.Rollback _ -> rollBack();
             case Statement.SetVariable set -> {
@@ -280,17 +281,19 @@ public final class SqlSession {
 
     private SessionTransaction openTransaction() {
         if (transaction == null) {
-            transaction = new SessionTransaction(backend, waiter, writes);
+            transaction = new SessionTransaction(backend, waiter, writes, settings);
         }
         return transaction;
     }
 
     private Command beginBlock(Statement.Begin begin) {
         status = TransactionStatus.IN_BLOCK;
-        if (begin.readOnly()) {
-            openTransaction().setReadOnly();
-        }
-        return new Command("BEGIN");
+        return applyModes(begin.modes(), "BEGIN");
+    }
+
+    private Command applyModes(List<Statement.SetVariable> modes, String tag) {
+        modes.forEach(mode -> settings.setValue(mode.name(), mode.value(), mode.isLocal()));
+        return new Command(tag);
     }
 
     private Command commit() {

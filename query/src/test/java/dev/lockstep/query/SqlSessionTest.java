@@ -39,6 +39,24 @@ final class SqlSessionTest {
     }
 
     @Test
+    void refusesReadingAndWritingUnderAnIsolationLevelThatDetectsConflicts() {
+        run("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM total; COMMIT");
+        run(
+                "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ; DELETE FROM accounts WHERE id = 1");
+        assertThatThrownBy(() -> run("SELECT * FROM total; DELETE FROM accounts"))
+                .hasMessageContaining("READ COMMITTED");
+        assertThat(run("SELECT * FROM total")).containsExactly("50.00");
+    }
+
+    @Test
+    void refusesWritesAfterSetTransactionReadOnly() {
+        assertThatThrownBy(() -> run("BEGIN; SET TRANSACTION READ ONLY; DELETE FROM accounts"))
+                .hasMessageContaining("read-only");
+        run("ROLLBACK; DELETE FROM accounts WHERE id = 1");
+        assertThat(run("SELECT * FROM total")).containsExactly("50.00");
+    }
+
+    @Test
     void readsOneTimestampInABlock() {
         run("BEGIN; SELECT * FROM total");
         Scripts.runScript(otherSession, "DELETE FROM accounts WHERE id = 1");

@@ -46,7 +46,7 @@ final class RandomScenario {
         List<String> failures = new ArrayList<>();
         int nonemptyQueryCount = 0;
         try (ViewComparison comparison =
-                new ViewComparison(choices.pickNumber(2, 5), choices.pickElement(List.of(8, 64, 2048)))) {
+                new ViewComparison(choices.pickNumber(2, 5), choices.pickElement(List.of(2, 64, 2048)))) {
             runSteps(comparison);
             comparison.getMismatches().forEach(mismatch -> failures.add(name + " " + mismatch));
             nonemptyQueryCount = comparison.getNonemptyQueryCount();

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.statement.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class SessionParser {
         return switch (keyword) {
             case "begin", "start" -> {
                 tokens.acceptAny("work", "transaction");
-                yield new Statement.Begin(parseTransactionModes());
+                yield new Statement.Begin(parseTransactionModes(true));
             }
             case "commit", "end" -> parseTransactionEnd(new Statement.Commit());
             case "rollback", "abort" -> parseTransactionEnd(new Statement.Rollback());
@@ -46,25 +47,32 @@ final class SessionParser {
         return tokens.accept("all") ? null : tokens.expectIdentifier();
     }
 
-    /** Returns whether the modes include READ ONLY. Every isolation level gets the one that the engine provides. */
-    private boolean parseTransactionModes() {
-        boolean readOnly = false;
+    /** Returns the settings for the current transaction, or for the session's later ones. */
+    private List<Statement.SetVariable> parseTransactionModes(boolean isLocal) {
+        String prefix = isLocal ? "transaction_" : "default_transaction_";
+        List<Statement.SetVariable> modes = new ArrayList<>();
         while (!tokens.isAtStatementEnd()) {
             if (tokens.accept("isolation", "level")) {
-                if (!tokens.accept("repeatable", "read")
-                        && !tokens.accept("read", "committed")
-                        && !tokens.accept("read", "uncommitted")) {
-                    tokens.expect("serializable");
-                }
-            } else if (tokens.accept("read", "only")) {
-                readOnly = true;
+                modes.add(new Statement.SetVariable(prefix + "isolation", parseIsolationLevel(), isLocal));
             } else if (!tokens.accept("deferrable") && !tokens.accept("not", "deferrable")) {
-                tokens.expect("read", "write");
-                readOnly = false;
+                boolean isReadOnly = tokens.accept("read", "only");
+                if (!isReadOnly) {
+                    tokens.expect("read", "write");
+                }
+                modes.add(new Statement.SetVariable(prefix + "read_only", isReadOnly ? "on" : "off", isLocal));
             }
             tokens.accept(",");
         }
-        return readOnly;
+        return modes;
+    }
+
+    private String parseIsolationLevel() {
+        for (String level : List.of("serializable", "repeatable read", "read committed", "read uncommitted")) {
+            if (tokens.accept(level.split(" "))) {
+                return level;
+            }
+        }
+        throw tokens.createSyntaxError("expected an isolation level");
     }
 
     private Statement parseTransactionEnd(Statement statement) {
@@ -78,10 +86,9 @@ final class SessionParser {
 
     private Statement parseSet() {
         if (tokens.accept("session", "characteristics", "as", "transaction")) {
-            return new Statement.SetVariable(
-                    "default_transaction_read_only", parseTransactionModes() ? "on" : "off", false);
+            return new Statement.SetTransactionModes(parseTransactionModes(false));
         } else if (tokens.accept("transaction")) {
-            return new Statement.SetVariable("transaction_read_only", parseTransactionModes() ? "on" : "off", true);
+            return new Statement.SetTransactionModes(parseTransactionModes(true));
         }
         boolean isLocal = !tokens.accept("session") && tokens.accept("local");
         tokens.refuse("SET ROLE", "role");

@@ -110,7 +110,11 @@ public sealed interface Statement {
      */
     record ChangeCatalog(String commandTag, @Nullable Catalog catalog, List<String> notices) implements Statement {}
 
-    record Begin(boolean readOnly) implements Statement {}
+    /** BEGIN; {@code modes} set {@code transaction_isolation} and {@code transaction_read_only}. */
+    record Begin(List<SetVariable> modes) implements Statement {}
+
+    /** SET TRANSACTION or SET SESSION CHARACTERISTICS, as the settings that it changes. */
+    record SetTransactionModes(List<SetVariable> modes) implements Statement {}
 
     record Commit() implements Statement {}
 
