@@ -1,9 +1,10 @@
 package dev.lockstep.simulation.engine;
 
-import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.simulation.engine.BankState.Account;
 import dev.lockstep.simulation.engine.BankState.Posting;
+import java.time.Instant;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -18,7 +19,7 @@ sealed interface BankChange {
     /** {@code drafts} returns the draft of a table by name. */
     void appendTo(Function<String, ChangeDraft> drafts);
 
-    static BankChange createRandom(RandomGenerator random) {
+    static BankChange createRandom(RandomGenerator random, long nowMillis) {
         long id = random.nextInt(ACCOUNT_COUNT);
         int branch = random.nextInt(BRANCH_COUNT);
         return switch (random.nextInt(12)) {
@@ -27,7 +28,7 @@ sealed interface BankChange {
             case 3 -> new CloseAccount(id);
             case 4 -> new MoveAccount(id, branch);
             case 5 -> new SetRegion(branch, "region " + random.nextInt(3));
-            case 6 -> new Post(new Posting(id, random.nextInt(-50, 50)));
+            case 6 -> new Post(new Posting(id, random.nextInt(-50, 50), Instant.ofEpochMilli(nowMillis)));
             default -> new Credit(id, random.nextInt(-50, 50));
         };
     }
@@ -112,7 +113,7 @@ sealed interface BankChange {
 
         @Override
         public void appendTo(Function<String, ChangeDraft> drafts) {
-            insertRow(drafts.apply("postings"), posting.accountId(), posting.amount());
+            insertRow(drafts.apply("postings"), posting.accountId(), posting.amount(), posting.time());
         }
     }
 

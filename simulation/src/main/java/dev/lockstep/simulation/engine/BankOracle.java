@@ -87,15 +87,13 @@ final class BankOracle {
                         positions.get(id)));
     }
 
-    void observeRows(String client, BankRelation relation, long timestamp, RowMultiset rows) {
+    void observeRows(String client, Selection selection, long timestamp, RowMultiset rows) {
         checkAt(timestamp, () -> {
-            RowMultiset expected = relation.evaluateRows(requireNonNull(states.get(timestamp)));
+            RowMultiset expected = selection.evaluateRows(requireNonNull(states.get(timestamp)), timestamp);
             Invariant.FROM_SCRATCH_EQUALITY.check(
                     expected.equals(rows),
                     "%s saw %s at timestamp=%d as %s instead of %s",
-                    client,
-                    relation,
-                    timestamp,
+                    client, selection, timestamp,
                     rows,
                     expected);
         });

@@ -2,8 +2,8 @@ package dev.lockstep.simulation.engine;
 
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.ReadRequest;
-import dev.lockstep.expression.Expressions;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.query.ReadOptions;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Reads two relations at one timestamp: strictly, with a freshness bound, or as of a timestamp that it saw earlier. */
+/** Scans or looks up two relations at one timestamp: strictly, with a freshness bound, or as of a timestamp that it saw earlier. */
 final class BankReader extends BankClient {
     BankReader(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways) {
         super(simulation, oracle, gateways, 120);
@@ -48,7 +48,7 @@ final class BankReader extends BankClient {
     }
 
     private void readRelations(Gateway gateway, ReadOptions options, long minTimestamp) {
-        handleOutcome(gateway.acquireSnapshot(options), List.of(), snapshot -> {
+        handleOutcome(gateway.acquireSnapshot(options), failure -> checkFailure(failure, List.of()), snapshot -> {
             Invariant.STRICT_READ_FRESHNESS.check(
                     snapshot.timestamp() >= minTimestamp,
                     "%s got timestamp=%d, below %d",
@@ -57,15 +57,15 @@ final class BankReader extends BankClient {
                     minTimestamp);
             for (int count = 0; count < 2; count++) {
                 BankRelation relation = BankRelation.values()[random.nextInt(BankRelation.values().length)];
+Selection selection = Selection.createRandom(relation, random);
                 CatalogRelation stored = snapshot.catalog().findRelation(relation.getSqlName());
                 if (stored != null) {
                     List<Integer> columns =
                             IntStream.range(0, stored.columns().size()).boxed().toList();
                     ReadRequest request = new ReadRequest(
-                            stored.id(), snapshot.timestamp(), Expressions.TRUE, columns, ReadRequest.START);
+                            stored.id(), snapshot.timestamp(), selection.bindFilter(snapshot.catalog()), columns, ReadRequest.START);
                     new Scan(
-                                    gateway.openScan(snapshot, request),
-                                    relation,
+                                    gateway.openScan(snapshot, request), selection,
                                     stored.columns(),
                                     snapshot.timestamp(),
                                     options)
@@ -75,27 +75,28 @@ final class BankReader extends BankClient {
         });
     }
 
-    private <T> void handleOutcome(CompletableFuture<T> future, List<ErrorCode> expectedCodes, Consumer<T> onSuccess) {
+    private <T> void handleOutcome(CompletableFuture<T> future, Consumer<Throwable> onFailure, Consumer<T> onSuccess) {
         future.whenComplete((value, failure) -> deliver(() -> {
             if (failure == null) {
                 onSuccess.accept(value);
             } else {
-                checkFailure(failure, expectedCodes);
+                onFailure.accept(failure);
             }
         }));
     }
 
     private final class Scan {
         final RowScan scan;
-        final BankRelation relation;
+        final Selection selection;
         final List<Column> columns;
         final long timestamp;
         final List<ErrorCode> expectedCodes = new ArrayList<>();
         final RowMultiset rows = new RowMultiset();
 
-        Scan(RowScan scan, BankRelation relation, List<Column> columns, long timestamp, ReadOptions options) {
+        Scan(RowScan scan, Selection selection, List<Column> columns, long timestamp, ReadOptions options) {
             this.scan = scan;
-            this.relation = relation;
+            this.selection = selection;
+BankRelation relation = selection.relation();
             this.columns = columns;
             this.timestamp = timestamp;
             if (options.asOfTimestamp() != null || relation == BankRelation.POSTED) {
@@ -106,11 +107,19 @@ final class BankReader extends BankClient {
             }
         }
 
-        void fetchPages() {
-            handleOutcome(scan.fetchPages(), expectedCodes, result -> {
+        void handleFailure(Throwable failure) {
+if (LockstepException.from(failure).getCode() == ErrorCode.DIVISION_BY_ZERO) {
+oracle.observeRows("a reader", selection, timestamp, RowMultiset.ERROR);
+} else {
+checkFailure(failure, expectedCodes);
+}
+}
+
+void fetchPages() {
+            handleOutcome(scan.fetchPages(), this::handleFailure, result -> {
                 result.pages().forEach(page -> rows.addEncodedRows(page.rows(), columns));
                 if (result.isLast()) {
-                    oracle.observeRows("a reader", relation, timestamp, rows);
+                    oracle.observeRows("a reader", selection, timestamp, rows);
                     recordProgress(timestamp);
                 } else {
                     fetchPages();

@@ -17,18 +17,27 @@ import org.jspecify.annotations.Nullable;
 enum BankRelation {
     ACCOUNTS("CREATE TABLE accounts (id bigint PRIMARY KEY, branch bigint, owner text, balance bigint)"),
     BRANCHES("CREATE TABLE branches (id bigint PRIMARY KEY, region text)"),
-    POSTINGS("CREATE TABLE postings (account_id bigint, amount bigint)"),
+    POSTINGS("CREATE TABLE postings (account_id bigint, amount bigint, posted_at timestamptz)"),
     TOTAL("CREATE MATERIALIZED VIEW total AS SELECT count(*), coalesce(sum(balance), 0) FROM accounts"),
     REGIONS("""
             CREATE MATERIALIZED VIEW regions AS SELECT region, sum(balance), max(balance)
             FROM accounts JOIN branches ON branch = branches.id GROUP BY region"""),
     RICHEST("CREATE MATERIALIZED VIEW richest AS SELECT id, owner FROM accounts ORDER BY balance DESC, id LIMIT 3"),
-    /** Created and dropped again and again under load, and with a history that expires during a run. */
+    RANKED("""
+            CREATE MATERIALIZED VIEW ranked AS
+            SELECT branch, accounts.id, region, rank() OVER (PARTITION BY branch ORDER BY balance)
+            FROM accounts LEFT JOIN branches ON branch = branches.id"""),
+RECENT("""
+            CREATE MATERIALIZED VIEW recent AS SELECT account_id, count(*) FROM postings
+            WHERE posted_at > now() - interval '3 seconds' GROUP BY account_id"""),
+/** In error about a third of the time. */
+QUOTIENTS("CREATE MATERIALIZED VIEW quotients AS SELECT id, 1000 / (balance % 70) FROM accounts"),
+/** Created and dropped again and again under load, and with a history that expires during a run. */
     POSTED("""
             CREATE MATERIALIZED VIEW posted WITH (history_retention = '2 seconds') AS SELECT owner, sum(amount)
             FROM postings JOIN accounts ON account_id = id GROUP BY owner""");
 
-    static final List<BankRelation> VIEWS = List.of(TOTAL, REGIONS, RICHEST, POSTED);
+    static final List<BankRelation> VIEWS = List.of(TOTAL, REGIONS, RICHEST, RANKED, RECENT, QUOTIENTS, POSTED);
 
     private final String definition;
 
@@ -44,13 +53,18 @@ enum BankRelation {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    RowMultiset evaluateRows(BankState state) {
+    /** Returns whether the first column is a bigint that a {@link Selection} can filter on. */
+boolean hasIntegerKey() {
+return this != REGIONS && this != POSTED;
+}
+
+RowMultiset evaluateRows(BankState state, long timestamp) {
         RowMultiset rows = new RowMultiset();
         Collection<Account> accounts = state.accounts.values();
         switch (this) {
             case ACCOUNTS -> accounts.forEach(row -> rows.addRow(row.id(), row.branch(), row.owner(), row.balance()));
             case BRANCHES -> state.regionsByBranch.forEach(rows::addRow);
-            case POSTINGS -> state.postings.forEach(row -> rows.addRow(row.accountId(), row.amount()));
+            case POSTINGS -> state.postings.forEach(row -> rows.addRow(row.accountId(), row.amount(), row.time()));
             case TOTAL ->
                 rows.addRow(
                         accounts.size(),
@@ -65,14 +79,26 @@ enum BankRelation {
                                 .thenComparingLong(Account::id))
                         .limit(3)
                         .forEach(row -> rows.addRow(row.id(), row.owner()));
-            case POSTED ->
+            case RANKED -> accounts.forEach(row -> rows.addRow(row.branch(), row.id(), state.regionsByBranch.get(row.branch()), computeRank(accounts, row)));
+case RECENT -> state.postings.stream().filter(row -> row.time().toEpochMilli() > timestamp - 3_000).collect(Collectors.groupingBy(Posting::accountId, Collectors.counting())).forEach(rows::addRow);
+case QUOTIENTS -> {
+if (accounts.stream().anyMatch(row -> row.balance() % 70 == 0)) {
+return RowMultiset.ERROR;
+}
+accounts.forEach(row -> rows.addRow(row.id(), 1000 / (row.balance() % 70)));
+}
+case POSTED ->
                 summarize(state.postings, row -> findOwner(state, row), Posting::amount)
                         .forEach((owner, amounts) -> rows.addRow(owner, amounts.getSum()));
         }
         return rows;
     }
 
-    private static @Nullable String findOwner(BankState state, Posting posting) {
+    private static long computeRank(Collection<Account> accounts, Account row) {
+return 1 + accounts.stream().filter(other -> other.branch() == row.branch() && other.balance() < row.balance()).count();
+}
+
+private static @Nullable String findOwner(BankState state, Posting posting) {
         Account account = state.accounts.get(posting.accountId());
         return account == null ? null : account.owner();
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.TreeMap;
 final class BankState {
     record Account(long id, int branch, String owner, long balance) {}
 
-    record Posting(long accountId, long amount) {}
+    record Posting(long accountId, long amount, Instant time) {}
 
     final Map<Long, Account> accounts = new TreeMap<>();
     final Map<Integer, String> regionsByBranch = new TreeMap<>();

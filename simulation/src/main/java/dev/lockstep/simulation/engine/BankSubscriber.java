@@ -18,7 +18,6 @@ import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,13 @@ final class BankSubscriber extends BankClient {
     private static final List<ErrorCode> TRANSIENT_VIEW_CODES =
             List.of(ErrorCode.VIEW_DROPPED, ErrorCode.UNDEFINED_TABLE, ErrorCode.CURSOR_EXPIRED);
 
-    private final List<BankRelation> relations;
+    
     private final long minIntervalMillis;
-    private List<FeedView> views = List.of();
+    private List<Selection> selections = List.of();
+private List<FeedView> views = List.of();
     private List<RowMultiset> contents = List.of();
     private @Nullable Long cursor;
+private boolean isResumable;
     private @Nullable Connection connection;
 
     private final class Connection implements FeedSink {
@@ -74,7 +75,7 @@ final class BankSubscriber extends BankClient {
         public void handleFailure(LockstepException failure) {
             deliver(() -> {
                 if (connection == this) {
-                    checkFailure(failure, relations.contains(BankRelation.POSTED) ? TRANSIENT_VIEW_CODES : List.of());
+                    checkFailure(failure, selections.getLast().relation() == BankRelation.POSTED ? TRANSIENT_VIEW_CODES : List.of());
                     cursor = failure.getCode().isRetryable() ? cursor : null;
                     disconnect();
                 }
@@ -86,27 +87,31 @@ final class BankSubscriber extends BankClient {
             Simulation simulation,
             BankOracle oracle,
             Supplier<Gateway> gateways,
-            List<BankRelation> relations,
             long minIntervalMillis) {
         super(simulation, oracle, gateways, 100);
-        this.relations = relations;
+        
         this.minIntervalMillis = minIntervalMillis;
     }
 
     @Override
     void connect(Gateway gateway) {
         closeConnection();
-        Catalog catalog = gateway.getCachedCatalog();
-        if (cursor == null) {
-            views = relations.stream()
-                    .map(relation -> catalog.findRelation(relation.getSqlName()))
-                    .takeWhile(Objects::nonNull)
-                    .map(view -> new FeedView(view.id(), view.name(), view.columns(), null))
-                    .toList();
-            contents = Stream.generate(RowMultiset::new).limit(views.size()).toList();
-        }
-        connection = new Connection(gateway);
-    }
+        if (cursor == null || !isResumable) {
+chooseViews(gateway.getCachedCatalog());
+}
+connection = new Connection(gateway);
+}
+
+/** Starts over with a snapshot of a random set of views. */
+private void chooseViews(Catalog catalog) {
+selections = BankRelation.VIEWS.stream()
+.filter(view -> view == BankRelation.TOTAL || (random.nextInt(3) == 0 && catalog.findRelation(view.getSqlName()) != null))
+.map(view -> Selection.createRandom(view, random))
+.toList();
+views = selections.stream().map(selection -> selection.bindFeedView(catalog)).toList();
+contents = Stream.generate(RowMultiset::new).limit(views.size()).toList();
+cursor = null;
+}
 
     @Override
     void act(Gateway gateway) {
@@ -150,14 +155,13 @@ final class BankSubscriber extends BankClient {
         }
         source.parts.forEach(part -> contents.get(part.viewIndex())
                 .addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));
-        for (int index = 0; index < views.size(); index++) {
-            oracle.observeRows(
-                    "a subscriber",
-                    relations.get(index),
-                    timestamp,
-                    contents.get(index).copyRows());
+        List<Integer> failedIndexes = event.errors().stream().map(FeedEvent.ViewError::viewIndex).toList();
+for (int index = 0; index < views.size(); index++) {
+            RowMultiset rows = failedIndexes.contains(index) ? RowMultiset.ERROR : contents.get(index).copyRows();
+oracle.observeRows("a subscriber", selections.get(index), timestamp, rows);
         }
         cursor = timestamp;
+isResumable = event.isResumable();
         recordProgress(timestamp);
     }
 }

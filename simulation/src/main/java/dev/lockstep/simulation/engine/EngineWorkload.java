@@ -61,9 +61,10 @@ public final class EngineWorkload implements Workload {
                 new BankProducer(simulation, oracle, this::pickGateway, "first"),
                 new BankProducer(simulation, oracle, this::pickGateway, "second"),
                 new BankReader(simulation, oracle, this::pickGateway),
-                new BankSubscriber(simulation, oracle, this::pickGateway, BankRelation.VIEWS.subList(0, 3), 0),
-                new BankSubscriber(simulation, oracle, this::pickGateway, BankRelation.VIEWS.subList(1, 2), 300),
-                new BankSubscriber(simulation, oracle, this::pickGateway, BankRelation.VIEWS, 0));
+                createSubscriber(0),
+createSubscriber(0),
+createSubscriber(300),
+createSubscriber(300));
         clients.forEach(BankClient::start);
         new SchemaChanger(simulation, this::pickGateway).start();
     }
@@ -108,11 +109,17 @@ public final class EngineWorkload implements Workload {
                         .allMatch(worker -> worker != null
                                 && switch (worker.state()) {
                                     case SERVING, SPARE, DRAINED -> true;
+// A former straggler is kept out of the groups for minutes.
+case STRAGGLING -> worker.replicaGroup() == null;
                                     default -> false;
                                 });
     }
 
-    private void startWorker(NodeProcess process) {
+    private BankSubscriber createSubscriber(long minIntervalMillis) {
+return new BankSubscriber(simulation, oracle, this::pickGateway, minIntervalMillis);
+}
+
+private void startWorker(NodeProcess process) {
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());

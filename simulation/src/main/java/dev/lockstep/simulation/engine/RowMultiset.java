@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.Column;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A Z-set of rows in text form, so that the engine's rows and the model's compare whatever their Java types. */
 record RowMultiset(Map<String, Long> weights) {
-    RowMultiset() {
+    /** Stands for the contents of a view that is in error. */
+static final RowMultiset ERROR = new RowMultiset(Map.of("error", 1L));
+
+RowMultiset() {
         this(new TreeMap<>());
     }
 
@@ -37,7 +41,12 @@ record RowMultiset(Map<String, Long> weights) {
         }
     }
 
-    RowMultiset copyRows() {
+    /** Returns the rows whose first column is {@code key}. */
+RowMultiset selectKey(long key) {
+return equals(ERROR) ? this : new RowMultiset(Maps.filterKeys(weights, row -> row.startsWith("[" + key + ",")));
+}
+
+RowMultiset copyRows() {
         return new RowMultiset(new TreeMap<>(weights));
     }
 
