@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.raft;
 
 import dev.lockstep.sequencer.raft.RaftProtocol.Append;
 import dev.lockstep.sequencer.raft.RaftProtocol.AppendFailure;
+import dev.lockstep.sequencer.raft.RaftProtocol.Ballot;
 import dev.lockstep.sequencer.raft.RaftProtocol.Body;
 import dev.lockstep.sequencer.raft.RaftProtocol.Candidacy;
 import dev.lockstep.sequencer.raft.RaftProtocol.Envelope;
@@ -82,6 +83,11 @@ final class RaftPeers implements Transport {
             FollowerState follower = leader.getFollowerState(sender);
             follower.nextIndex(
                     Math.min(follower.nextIndex(), Math.max(follower.matchIndex(), envelope.lastLogIndex()) + 1));
+        }
+        if (envelope.body().equals(new Ballot(true, false))
+                && envelope.term() > node.state().term() + 1) {
+            // MicroRaft ignores this term, so a member with the longest log but an old term would never be elected.
+            node.toFollower(envelope.term());
         }
         node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
     }

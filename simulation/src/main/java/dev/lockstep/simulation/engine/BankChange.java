@@ -1,7 +1,7 @@
 package dev.lockstep.simulation.engine;
 
-import dev.lockstep.change.ChangeDraft.Role;
 import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeDraft.Role;
 import dev.lockstep.simulation.engine.BankState.Account;
 import dev.lockstep.simulation.engine.BankState.Posting;
 import java.time.Instant;

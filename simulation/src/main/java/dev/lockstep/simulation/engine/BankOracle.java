@@ -93,7 +93,9 @@ final class BankOracle {
             Invariant.FROM_SCRATCH_EQUALITY.check(
                     expected.equals(rows),
                     "%s saw %s at timestamp=%d as %s instead of %s",
-                    client, selection, timestamp,
+                    client,
+                    selection,
+                    timestamp,
                     rows,
                     expected);
         });

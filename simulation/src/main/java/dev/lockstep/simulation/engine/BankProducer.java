@@ -120,7 +120,8 @@ final class BankProducer extends BankClient {
     void act(Gateway gateway) {
         for (int count = random.nextInt(3); count > 0 && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT; count--) {
             int size = random.nextInt(40) == 0 ? random.nextInt(MIN_SETTLEMENT_SIZE, 100) : random.nextInt(1, 5);
-            List<BankChange> changes = Stream.generate(() -> BankChange.createRandom(random, simulation.getWallMillis()))
+            List<BankChange> changes = Stream.generate(
+                            () -> BankChange.createRandom(random, simulation.getWallMillis()))
                     .limit(size)
                     .toList();
             unacknowledged.put(++lastSequence, changes);

@@ -57,15 +57,20 @@ final class BankReader extends BankClient {
                     minTimestamp);
             for (int count = 0; count < 2; count++) {
                 BankRelation relation = BankRelation.values()[random.nextInt(BankRelation.values().length)];
-Selection selection = Selection.createRandom(relation, random);
+                Selection selection = Selection.createRandom(relation, random);
                 CatalogRelation stored = snapshot.catalog().findRelation(relation.getSqlName());
                 if (stored != null) {
                     List<Integer> columns =
                             IntStream.range(0, stored.columns().size()).boxed().toList();
                     ReadRequest request = new ReadRequest(
-                            stored.id(), snapshot.timestamp(), selection.bindFilter(snapshot.catalog()), columns, ReadRequest.START);
+                            stored.id(),
+                            snapshot.timestamp(),
+                            selection.bindFilter(snapshot.catalog()),
+                            columns,
+                            ReadRequest.START);
                     new Scan(
-                                    gateway.openScan(snapshot, request), selection,
+                                    gateway.openScan(snapshot, request),
+                                    selection,
                                     stored.columns(),
                                     snapshot.timestamp(),
                                     options)
@@ -96,7 +101,7 @@ Selection selection = Selection.createRandom(relation, random);
         Scan(RowScan scan, Selection selection, List<Column> columns, long timestamp, ReadOptions options) {
             this.scan = scan;
             this.selection = selection;
-BankRelation relation = selection.relation();
+            BankRelation relation = selection.relation();
             this.columns = columns;
             this.timestamp = timestamp;
             if (options.asOfTimestamp() != null || relation == BankRelation.POSTED) {
@@ -108,14 +113,14 @@ BankRelation relation = selection.relation();
         }
 
         void handleFailure(Throwable failure) {
-if (LockstepException.from(failure).getCode() == ErrorCode.DIVISION_BY_ZERO) {
-oracle.observeRows("a reader", selection, timestamp, RowMultiset.ERROR);
-} else {
-checkFailure(failure, expectedCodes);
-}
-}
+            if (LockstepException.from(failure).getCode() == ErrorCode.DIVISION_BY_ZERO) {
+                oracle.observeRows("a reader", selection, timestamp, RowMultiset.ERROR);
+            } else {
+                checkFailure(failure, expectedCodes);
+            }
+        }
 
-void fetchPages() {
+        void fetchPages() {
             handleOutcome(scan.fetchPages(), this::handleFailure, result -> {
                 result.pages().forEach(page -> rows.addEncodedRows(page.rows(), columns));
                 if (result.isLast()) {

@@ -27,12 +27,12 @@ enum BankRelation {
             CREATE MATERIALIZED VIEW ranked AS
             SELECT branch, accounts.id, region, rank() OVER (PARTITION BY branch ORDER BY balance)
             FROM accounts LEFT JOIN branches ON branch = branches.id"""),
-RECENT("""
+    RECENT("""
             CREATE MATERIALIZED VIEW recent AS SELECT account_id, count(*) FROM postings
             WHERE posted_at > now() - interval '3 seconds' GROUP BY account_id"""),
-/** In error about a third of the time. */
-QUOTIENTS("CREATE MATERIALIZED VIEW quotients AS SELECT id, 1000 / (balance % 70) FROM accounts"),
-/** Created and dropped again and again under load, and with a history that expires during a run. */
+    /** In error about a third of the time. */
+    QUOTIENTS("CREATE MATERIALIZED VIEW quotients AS SELECT id, 1000 / (balance % 70) FROM accounts"),
+    /** Created and dropped again and again under load, and with a history that expires during a run. */
     POSTED("""
             CREATE MATERIALIZED VIEW posted WITH (history_retention = '2 seconds') AS SELECT owner, sum(amount)
             FROM postings JOIN accounts ON account_id = id GROUP BY owner""");
@@ -54,11 +54,11 @@ QUOTIENTS("CREATE MATERIALIZED VIEW quotients AS SELECT id, 1000 / (balance % 70
     }
 
     /** Returns whether the first column is a bigint that a {@link Selection} can filter on. */
-boolean hasIntegerKey() {
-return this != REGIONS && this != POSTED;
-}
+    boolean hasIntegerKey() {
+        return this != REGIONS && this != POSTED;
+    }
 
-RowMultiset evaluateRows(BankState state, long timestamp) {
+    RowMultiset evaluateRows(BankState state, long timestamp) {
         RowMultiset rows = new RowMultiset();
         Collection<Account> accounts = state.accounts.values();
         switch (this) {
@@ -79,15 +79,21 @@ RowMultiset evaluateRows(BankState state, long timestamp) {
                                 .thenComparingLong(Account::id))
                         .limit(3)
                         .forEach(row -> rows.addRow(row.id(), row.owner()));
-            case RANKED -> accounts.forEach(row -> rows.addRow(row.branch(), row.id(), state.regionsByBranch.get(row.branch()), computeRank(accounts, row)));
-case RECENT -> state.postings.stream().filter(row -> row.time().toEpochMilli() > timestamp - 3_000).collect(Collectors.groupingBy(Posting::accountId, Collectors.counting())).forEach(rows::addRow);
-case QUOTIENTS -> {
-if (accounts.stream().anyMatch(row -> row.balance() % 70 == 0)) {
-return RowMultiset.ERROR;
-}
-accounts.forEach(row -> rows.addRow(row.id(), 1000 / (row.balance() % 70)));
-}
-case POSTED ->
+            case RANKED ->
+                accounts.forEach(row -> rows.addRow(
+                        row.branch(), row.id(), state.regionsByBranch.get(row.branch()), computeRank(accounts, row)));
+            case RECENT ->
+                state.postings.stream()
+                        .filter(row -> row.time().toEpochMilli() > timestamp - 3_000)
+                        .collect(Collectors.groupingBy(Posting::accountId, Collectors.counting()))
+                        .forEach(rows::addRow);
+            case QUOTIENTS -> {
+                if (accounts.stream().anyMatch(row -> row.balance() % 70 == 0)) {
+                    return RowMultiset.ERROR;
+                }
+                accounts.forEach(row -> rows.addRow(row.id(), 1000 / (row.balance() % 70)));
+            }
+            case POSTED ->
                 summarize(state.postings, row -> findOwner(state, row), Posting::amount)
                         .forEach((owner, amounts) -> rows.addRow(owner, amounts.getSum()));
         }
@@ -95,10 +101,13 @@ case POSTED ->
     }
 
     private static long computeRank(Collection<Account> accounts, Account row) {
-return 1 + accounts.stream().filter(other -> other.branch() == row.branch() && other.balance() < row.balance()).count();
-}
+        return 1
+                + accounts.stream()
+                        .filter(other -> other.branch() == row.branch() && other.balance() < row.balance())
+                        .count();
+    }
 
-private static @Nullable String findOwner(BankState state, Posting posting) {
+    private static @Nullable String findOwner(BankState state, Posting posting) {
         Account account = state.accounts.get(posting.accountId());
         return account == null ? null : account.owner();
     }

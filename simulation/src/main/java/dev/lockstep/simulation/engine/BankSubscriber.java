@@ -27,13 +27,12 @@ final class BankSubscriber extends BankClient {
     private static final List<ErrorCode> TRANSIENT_VIEW_CODES =
             List.of(ErrorCode.VIEW_DROPPED, ErrorCode.UNDEFINED_TABLE, ErrorCode.CURSOR_EXPIRED);
 
-    
     private final long minIntervalMillis;
     private List<Selection> selections = List.of();
-private List<FeedView> views = List.of();
+    private List<FeedView> views = List.of();
     private List<RowMultiset> contents = List.of();
     private @Nullable Long cursor;
-private boolean isResumable;
+    private boolean isResumable;
     private @Nullable Connection connection;
 
     private final class Connection implements FeedSink {
@@ -75,7 +74,9 @@ private boolean isResumable;
         public void handleFailure(LockstepException failure) {
             deliver(() -> {
                 if (connection == this) {
-                    checkFailure(failure, selections.getLast().relation() == BankRelation.POSTED ? TRANSIENT_VIEW_CODES : List.of());
+                    checkFailure(
+                            failure,
+                            selections.getLast().relation() == BankRelation.POSTED ? TRANSIENT_VIEW_CODES : List.of());
                     cursor = failure.getCode().isRetryable() ? cursor : null;
                     disconnect();
                 }
@@ -83,13 +84,9 @@ private boolean isResumable;
         }
     }
 
-    BankSubscriber(
-            Simulation simulation,
-            BankOracle oracle,
-            Supplier<Gateway> gateways,
-            long minIntervalMillis) {
+    BankSubscriber(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways, long minIntervalMillis) {
         super(simulation, oracle, gateways, 100);
-        
+
         this.minIntervalMillis = minIntervalMillis;
     }
 
@@ -97,21 +94,24 @@ private boolean isResumable;
     void connect(Gateway gateway) {
         closeConnection();
         if (cursor == null || !isResumable) {
-chooseViews(gateway.getCachedCatalog());
-}
-connection = new Connection(gateway);
-}
+            chooseViews(gateway.getCachedCatalog());
+        }
+        connection = new Connection(gateway);
+    }
 
-/** Starts over with a snapshot of a random set of views. */
-private void chooseViews(Catalog catalog) {
-selections = BankRelation.VIEWS.stream()
-.filter(view -> view == BankRelation.TOTAL || (random.nextInt(3) == 0 && catalog.findRelation(view.getSqlName()) != null))
-.map(view -> Selection.createRandom(view, random))
-.toList();
-views = selections.stream().map(selection -> selection.bindFeedView(catalog)).toList();
-contents = Stream.generate(RowMultiset::new).limit(views.size()).toList();
-cursor = null;
-}
+    /** Starts over with a snapshot of a random set of views. */
+    private void chooseViews(Catalog catalog) {
+        selections = BankRelation.VIEWS.stream()
+                .filter(view -> view == BankRelation.TOTAL
+                        || (random.nextInt(3) == 0 && catalog.findRelation(view.getSqlName()) != null))
+                .map(view -> Selection.createRandom(view, random))
+                .toList();
+        views = selections.stream()
+                .map(selection -> selection.bindFeedView(catalog))
+                .toList();
+        contents = Stream.generate(RowMultiset::new).limit(views.size()).toList();
+        cursor = null;
+    }
 
     @Override
     void act(Gateway gateway) {
@@ -155,13 +155,16 @@ cursor = null;
         }
         source.parts.forEach(part -> contents.get(part.viewIndex())
                 .addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));
-        List<Integer> failedIndexes = event.errors().stream().map(FeedEvent.ViewError::viewIndex).toList();
-for (int index = 0; index < views.size(); index++) {
-            RowMultiset rows = failedIndexes.contains(index) ? RowMultiset.ERROR : contents.get(index).copyRows();
-oracle.observeRows("a subscriber", selections.get(index), timestamp, rows);
+        List<Integer> failedIndexes =
+                event.errors().stream().map(FeedEvent.ViewError::viewIndex).toList();
+        for (int index = 0; index < views.size(); index++) {
+            RowMultiset rows = failedIndexes.contains(index)
+                    ? RowMultiset.ERROR
+                    : contents.get(index).copyRows();
+            oracle.observeRows("a subscriber", selections.get(index), timestamp, rows);
         }
         cursor = timestamp;
-isResumable = event.isResumable();
+        isResumable = event.isResumable();
         recordProgress(timestamp);
     }
 }

@@ -42,10 +42,10 @@ public record EngineShape(
                 2,
                 random.nextBoolean() ? 64 << 20 : 1 << random.nextInt(14, 19),
                 random.nextInt(4) == 0);
-}
+    }
 
-/** Clusters that exchange in several hops and use trees are rare, because a run costs ten times as much. */
-private static int drawGroupCount(RandomGenerator random) {
-return random.nextInt(50) == 0 ? random.nextInt(10, 16) : random.nextInt(1, 4);
-}
+    /** Clusters that exchange in several hops and use trees are rare, because a run costs ten times as much. */
+    private static int drawGroupCount(RandomGenerator random) {
+        return random.nextInt(50) == 0 ? random.nextInt(10, 16) : random.nextInt(1, 4);
+    }
 }

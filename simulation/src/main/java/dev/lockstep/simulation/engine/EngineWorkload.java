@@ -62,9 +62,9 @@ public final class EngineWorkload implements Workload {
                 new BankProducer(simulation, oracle, this::pickGateway, "second"),
                 new BankReader(simulation, oracle, this::pickGateway),
                 createSubscriber(0),
-createSubscriber(0),
-createSubscriber(300),
-createSubscriber(300));
+                createSubscriber(0),
+                createSubscriber(300),
+                createSubscriber(300));
         clients.forEach(BankClient::start);
         new SchemaChanger(simulation, this::pickGateway).start();
     }
@@ -109,17 +109,17 @@ createSubscriber(300));
                         .allMatch(worker -> worker != null
                                 && switch (worker.state()) {
                                     case SERVING, SPARE, DRAINED -> true;
-// A former straggler is kept out of the groups for minutes.
-case STRAGGLING -> worker.replicaGroup() == null;
+                                    // A former straggler is kept out of the groups for minutes.
+                                    case STRAGGLING -> worker.replicaGroup() == null;
                                     default -> false;
                                 });
     }
 
     private BankSubscriber createSubscriber(long minIntervalMillis) {
-return new BankSubscriber(simulation, oracle, this::pickGateway, minIntervalMillis);
-}
+        return new BankSubscriber(simulation, oracle, this::pickGateway, minIntervalMillis);
+    }
 
-private void startWorker(NodeProcess process) {
+    private void startWorker(NodeProcess process) {
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());

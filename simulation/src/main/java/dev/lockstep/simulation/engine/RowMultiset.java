@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A Z-set of rows in text form, so that the engine's rows and the model's compare whatever their Java types. */
 record RowMultiset(Map<String, Long> weights) {
     /** Stands for the contents of a view that is in error. */
-static final RowMultiset ERROR = new RowMultiset(Map.of("error", 1L));
+    static final RowMultiset ERROR = new RowMultiset(Map.of("error", 1L));
 
-RowMultiset() {
+    RowMultiset() {
         this(new TreeMap<>());
     }
 
@@ -42,11 +42,11 @@ RowMultiset() {
     }
 
     /** Returns the rows whose first column is {@code key}. */
-RowMultiset selectKey(long key) {
-return equals(ERROR) ? this : new RowMultiset(Maps.filterKeys(weights, row -> row.startsWith("[" + key + ",")));
-}
+    RowMultiset selectKey(long key) {
+        return equals(ERROR) ? this : new RowMultiset(Maps.filterKeys(weights, row -> row.startsWith("[" + key + ",")));
+    }
 
-RowMultiset copyRows() {
+    RowMultiset copyRows() {
         return new RowMultiset(new TreeMap<>(weights));
     }
 

@@ -17,6 +17,7 @@ public final class BlobAccess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobAccess.class);
     private static final long MIN_RETRY_DELAY_MILLIS = 20;
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
+    private static final long FAILING_MILLIS = 3_000;
 
     private final Environment environment;
     private final LogClient log;
@@ -70,7 +71,9 @@ public final class BlobAccess implements AutoCloseable {
         private final Supplier<CompletableFuture<T>> operation;
         private final Consumer<T> receiver;
         private final boolean isRead;
+        private final long startMillis = environment.getClock().getMonotonicMillis();
         private long delayMillis = MIN_RETRY_DELAY_MILLIS;
+        private boolean isFailing;
 
         Retry(Supplier<CompletableFuture<T>> operation, Consumer<T> receiver, boolean isRead) {
             this.operation = operation;
@@ -85,7 +88,7 @@ public final class BlobAccess implements AutoCloseable {
         }
 
         private void handleResult(T result) {
-            if (isRead && delayMillis == MAX_RETRY_DELAY_MILLIS) {
+            if (isRead && isFailing) {
                 failingReadCount--;
             }
             if (!isClosed) {
@@ -95,7 +98,8 @@ public final class BlobAccess implements AutoCloseable {
 
         private void handleFailure(Throwable failure) {
             environment.getScheduler().schedule(Duration.ofMillis(delayMillis), this::startAttempt);
-            if (delayMillis < MAX_RETRY_DELAY_MILLIS && 2 * delayMillis >= MAX_RETRY_DELAY_MILLIS) {
+            if (!isFailing && environment.getClock().getMonotonicMillis() - startMillis >= FAILING_MILLIS) {
+                isFailing = true;
                 LOGGER.warn("Retrying a blob operation that keeps failing: {}", failure.getMessage());
                 failingReadCount += isRead ? 1 : 0;
             }
