@@ -77,16 +77,17 @@ class CheckpointTest {
         StateStore store = createStore();
         runStep(List.of(store), random, 20_000);
         CheckpointManifest manifest = writeCheckpoint(store, WHOLE, null);
-        int fullBytes = manifest.rowParts().getFirst().sizeBytes();
         List<Integer> partCounts = new ArrayList<>();
         for (int round = 0; round < 20; round++) {
             store = restore(WHOLE, List.of(manifest));
             runStep(List.of(store), random, 2000);
             manifest = writeCheckpoint(store, WHOLE, manifest);
-            assertThat(manifest.rowParts().stream()
-                            .mapToInt(CheckpointManifest.Part::sizeBytes)
-                            .sum())
-                    .isLessThan(3 * fullBytes);
+            List<CheckpointManifest.Part> parts = manifest.rowParts();
+            int earlierIncrementBytes = parts.subList(0, parts.size() - 1).stream()
+                    .skip(1)
+                    .mapToInt(CheckpointManifest.Part::sizeBytes)
+                    .sum();
+            assertThat(earlierIncrementBytes).isLessThan(parts.getFirst().sizeBytes());
             partCounts.add(manifest.rowParts().size());
         }
 
