@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Checkpointer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+    private static final Duration LOGGED_DURATION = Duration.ofSeconds(1);
 
     /** What a checkpointer works with: the replica's generation and group, its shards and its history. */
     public record Source(long generation, int groupIndex, List<ShardThread> threads, FeedHistory history) {}
@@ -100,7 +101,16 @@ public final class Checkpointer implements AutoCloseable {
         private void reportCheckpoint(CheckpointReport report) {
             Duration duration = Duration.ofMillis(environment.getClock().getMonotonicMillis() - startMillis);
             environment.getMetrics().timer("lockstep.worker.checkpoint").record(duration);
-            LOGGER.debug("Saved checkpoint timestamp={} in durationMillis={}", timestamp, duration.toMillis());
+            long writtenBytes =
+                    uploads.stream().mapToLong(ShardUpload::getWrittenBytes).sum();
+            environment.getMetrics().counter("lockstep.worker.checkpoint.bytes").increment((double) writtenBytes);
+            if (duration.compareTo(LOGGED_DURATION) > 0) {
+                LOGGER.info(
+                        "Saved checkpoint timestamp={}: sizeBytes={}, durationMillis={}",
+                        timestamp,
+                        writtenBytes,
+                        duration.toMillis());
+            }
             environment.whenComplete(coordinator.reportCheckpoint(report), _ -> finishAttempt(), _ -> finishAttempt());
         }
 

@@ -32,6 +32,7 @@ final class ShardUpload {
     private final Map<Integer, byte[]> locators = new TreeMap<>();
     private @Nullable CheckpointWriter completeWriter;
     private int partCount;
+    private long writtenBytes;
     private long nextTaskNanos;
     private boolean isTaskPending;
     private boolean isCancelled;
@@ -57,6 +58,10 @@ final class ShardUpload {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
         nextTaskNanos = environment.getClock().getNanos();
         thread.getLoadCompletion().thenRun(this::scheduleTask);
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
     }
 
     /** Call it between steps. */
@@ -113,6 +118,7 @@ final class ShardUpload {
         completeWriter = slices.completeWriter;
         for (byte[] part : slices.parts) {
             int index = partCount++;
+            writtenBytes += part.length;
             long durationNanos = part.length * 1_000_000_000L / bytesPerSecond;
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
             blobs.writeUntilDone(part, blob -> {

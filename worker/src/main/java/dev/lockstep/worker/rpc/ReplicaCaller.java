@@ -12,18 +12,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hedged reads from a replica group: asks the next replica as soon as the last one fails or exceeds a delay.
  *
- * <p>A replica that was overtaken is asked last for a while, so a paused one costs the delay only once.
+ * <p>A replica that was overtaken is asked last for a while, so a paused one costs the delay only once. When all have
+ * been asked, the request is repeated at a longer interval in case it was lost.
  */
 public final class ReplicaCaller {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RESEND_DELAY = Duration.ofSeconds(1);
     private static final long PENALTY_MILLIS = 1_000;
 
     private final Messenger messenger;
@@ -43,37 +47,41 @@ public final class ReplicaCaller {
         List<Address> order = new ArrayList<>(replicas);
         Collections.rotate(order, environment.getRandom().nextInt(order.size()));
         order.sort(Comparator.comparing(penaltyExpiryMillis::containsKey));
-        return new HedgedCall<>(order, type, request, hedgeDelay).askNextReplica();
+        HedgedCall<Q, R> call = new HedgedCall<>(order, type, request, hedgeDelay);
+        call.askNextReplica();
+        return call.result;
     }
 
     private final class HedgedCall<Q, R> {
+        final CompletableFuture<R> result = new CompletableFuture<>();
         private final List<Address> order;
         private final RpcType<Q, R> type;
         private final Q request;
-        private final Cancellable timer;
-        private final CompletableFuture<R> result = new CompletableFuture<>();
-        private int askedCount;
-        private int failureCount;
+        private final Duration hedgeDelay;
+        private final Set<Address> failedReplicas = new HashSet<>();
+        private Cancellable timer = () -> {};
+        private int attemptCount;
         private @Nullable LockstepException refusal;
 
         HedgedCall(List<Address> order, RpcType<Q, R> type, Q request, Duration hedgeDelay) {
             this.order = order;
             this.type = type;
             this.request = request;
-            this.timer = environment.getScheduler().scheduleRepeating(hedgeDelay, this::askNextReplica);
+            this.hedgeDelay = hedgeDelay;
         }
 
-        CompletableFuture<R> askNextReplica() {
-            if (askedCount == order.size()) {
-                timer.cancel();
-            } else {
-                int index = askedCount++;
+        void askNextReplica() {
+            int index = attemptCount++ % order.size();
+            timer.cancel();
+            timer = environment
+                    .getScheduler()
+                    .schedule(attemptCount < order.size() ? hedgeDelay : RESEND_DELAY, this::askNextReplica);
+            if (!failedReplicas.contains(order.get(index))) {
                 environment.whenComplete(
                         messenger.call(order.get(index), type, request, TIMEOUT),
                         response -> handleResponse(index, response),
-                        this::handleFailure);
+                        failure -> handleFailure(index, failure));
             }
-            return result;
         }
 
         private void handleResponse(int index, R response) {
@@ -86,7 +94,10 @@ public final class ReplicaCaller {
         }
 
         /** A replica that has just restored lacks older versions, which its peer may still have. */
-        private void handleFailure(Throwable cause) {
+        private void handleFailure(int index, Throwable cause) {
+            if (result.isDone()) {
+                return;
+            }
             LockstepException failure = cause instanceof LockstepException known
                     ? known
                     : new LockstepException(
@@ -95,10 +106,11 @@ public final class ReplicaCaller {
             if (refusal == null || !failure.getCode().isRetryable()) {
                 refusal = failure;
             }
-            if (isFinal || ++failureCount == order.size()) {
+            failedReplicas.add(order.get(index));
+            if (isFinal || failedReplicas.size() == order.size()) {
                 timer.cancel();
                 result.completeExceptionally(refusal);
-            } else if (!result.isDone()) {
+            } else if (attemptCount < order.size()) {
                 askNextReplica();
             }
         }
