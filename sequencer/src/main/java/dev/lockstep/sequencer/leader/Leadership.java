@@ -56,8 +56,9 @@ public final class Leadership {
         this.state = state;
         this.followers = followers;
         this.term = replica.getLeaderTerm();
-        this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers);
         this.directory = new NodeDirectory(environment.getClock());
+        Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
+        this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
         this.membershipTimer =
                 environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateLogMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);

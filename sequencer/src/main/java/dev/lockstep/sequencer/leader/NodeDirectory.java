@@ -36,6 +36,10 @@ final class NodeDirectory {
         entries.put(node, new Entry(heartbeat, clock.getMonotonicMillis()));
     }
 
+    int getNodeCount() {
+        return entries.size();
+    }
+
     long getIntervalMillis() {
         return Math.max(MIN_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_NODE * entries.size());
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /**
  * Decides when the next timestamp is due, from the work that waits and the workers' progress.
@@ -18,11 +19,11 @@ final class Pacer {
     /** No timestamp is due until work arrives or the workers advance. */
     static final long NEVER = Long.MAX_VALUE;
 
-    static final long MAX_TIMESTAMP_BYTES = 16 << 20;
-
     private static final int STEP_PERCENT_BEFORE_NEXT = 75;
     private static final int MAX_BACKLOG_COUNT = 64;
-    private static final long MAX_BACKLOG_BYTES = 2 * MAX_TIMESTAMP_BYTES;
+    private static final long TIMESTAMP_BYTES_PER_NODE = 256 << 10;
+    private static final long MIN_TIMESTAMP_LIMIT_BYTES = 4 << 20;
+    private static final long MAX_TIMESTAMP_LIMIT_BYTES = 64 << 20;
     private static final long IDLE_INTERVAL_MILLIS = 100;
     private static final long STALL_MILLIS = 1_000;
     private static final long STALLED_DELAY_MILLIS = 200;
@@ -32,12 +33,14 @@ final class Pacer {
 
     private final Clock clock;
     private final long intervalMillis;
+    private final IntSupplier nodeCount;
     private final NavigableMap<Long, Long> backlogBytesByTimestamp = new TreeMap<>();
     private long lastIssueMillis;
     private long stepStartMillis;
     private long stepMillis;
 
-    Pacer(Clock clock, Duration interval) {
+    Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
+        this.nodeCount = nodeCount;
         this.clock = clock;
         this.intervalMillis = interval.toMillis();
         this.lastIssueMillis = clock.getMonotonicMillis() - intervalMillis;
@@ -84,12 +87,18 @@ final class Pacer {
         }
     }
 
+    /** Returns the input at which a timestamp is closed: a fraction of a second of work for a cluster of this size. */
+    long getMaxTimestampBytes() {
+        return Math.clamp(
+                TIMESTAMP_BYTES_PER_NODE * nodeCount.getAsInt(), MIN_TIMESTAMP_LIMIT_BYTES, MAX_TIMESTAMP_LIMIT_BYTES);
+    }
+
     boolean isBacklogFull() {
         return backlogBytesByTimestamp.size() >= MAX_BACKLOG_COUNT
                 || backlogBytesByTimestamp.values().stream()
                                 .mapToLong(Long::longValue)
                                 .sum()
-                        >= MAX_BACKLOG_BYTES;
+                        >= 2 * getMaxTimestampBytes();
     }
 
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */

@@ -47,14 +47,15 @@ public final class TimestampIssuer {
             SequencerConfiguration configuration,
             RaftReplica replica,
             SequencerState state,
-            RecordFollowers followers) {
+            RecordFollowers followers,
+            Pacer pacer) {
         this.environment = environment;
         this.configuration = configuration;
         this.replica = replica;
         this.state = state;
         this.followers = followers;
         this.submissions = new SubmissionQueue(state, environment.getClock());
-        this.pacer = new Pacer(environment.getClock(), configuration.timestampInterval());
+        this.pacer = pacer;
         this.term = replica.getLeaderTerm();
     }
 
@@ -91,7 +92,7 @@ public final class TimestampIssuer {
 
         if (dueMillis <= getNowMillis()) {
             issueTimestamp(
-                    wallMillis, isAdmitting ? submissions.selectSubmissions(Pacer.MAX_TIMESTAMP_BYTES) : List.of());
+                    wallMillis, isAdmitting ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of());
         } else if (dueMillis < timerDueMillis) {
             setTimer(dueMillis);
         }
