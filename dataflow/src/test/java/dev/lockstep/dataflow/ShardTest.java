@@ -28,6 +28,8 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.logical.WindowCall;
@@ -170,6 +172,30 @@ final class ShardTest {
             Batch delta = step(engine, null).getFirst().deltas().getFirst().decodeRows(pool);
             assertThat(delta.getRowCount()).isEqualTo(1);
             assertThat(delta.copyRow(0)).containsExactly(0, 10_000L * 10_001 / 2);
+        }
+    }
+
+    @Test
+    void minimumAndTopRowsFollowRepeatedDeletionsOfTheBest() {
+        PhysicalPlan plan = createPlan(builder -> {
+            List<Expression> columns = List.of(number(0), number(1));
+            AggregateCall minimum = AggregateCall.of(AggregateFunction.MIN, number(1), DataType.BIGINT);
+            Operator.TopK second = new Operator.TopK(List.of(0), List.of(new SortKey(number(1), false, false)), 1, 1, false);
+            PhysicalNode facts = scanByKey(builder, FACTS);
+            builder.add(createSink(20, columns, List.of(0), false), builder.add(new Operator.OrderedAggregate(1, List.of(minimum)), facts));
+            builder.add(createSink(21, columns, List.of(), false), builder.add(second, facts));
+        });
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 2), random)) {
+            insertRows(FACTS, 0, 8_000, id -> 7);
+            step(engine, plan);
+            for (int first = 0; first < 7_000; ) {
+                int next = first + 1 + random.nextInt(random.nextBoolean() ? 3 : 300);
+                insertRows(FACTS, first, next, id -> 8 + id);
+                step(engine, null);
+                first = next;
+                assertThat(engine.readView(20, timestamp, pool)).hasSize(first + 1).contains(List.of(7L, (long) first));
+                assertThat(engine.readView(21, timestamp, pool)).containsExactly(List.of(7L, first + 1L));
+            }
         }
     }
 

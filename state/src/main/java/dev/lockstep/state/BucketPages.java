@@ -11,6 +11,9 @@ final class BucketPages {
     static final int PAGE_SHIFT = 5;
     static final int PAGE_ROWS = 1 << PAGE_SHIFT;
 
+    static final int MAX_SMALL_PAGE_COUNT = 4;
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final RowStorage pages;
     private final ProbeBuffers buffers;
     private final int width;
@@ -66,12 +69,34 @@ final class BucketPages {
         return page << PAGE_SHIFT;
     }
 
-    /** Loads a bucket's pages into the cache, or at least starts the processor's sequential prefetch of each. */
+    /** Loads a bucket's pages into the cache. */
     void prefetchPages(Bucket bucket) {
-        for (int from = 0; from < bucket.pages.size(); from += KeyIndex.BLOCK_SIZE) {
-            int to = Math.min(bucket.pages.size(), from + KeyIndex.BLOCK_SIZE);
-            pages.prefetchRows(bucket.pages.elements(), from, to, buffers);
-            for (int offset = 64; offset < PAGE_ROWS * width * Long.BYTES; offset += 64) {
+        prefetchPages(bucket.pages.elements(), bucket.pages.size());
+    }
+
+    /** Loads the pages of those buckets that have few. Each loop takes one step towards the rows for all buckets. */
+    void prefetchSmallBuckets(Bucket[] buckets) {
+        int[][] pageLists = new int[buckets.length][];
+        int[] pageCounts = new int[buckets.length];
+        for (int index = 0; index < buckets.length; index++) {
+            pageLists[index] = buckets[index].pages.elements();
+            pageCounts[index] = Math.ceilDiv(getRowCount(buckets[index]), PAGE_ROWS);
+        }
+        int[] pageIds = new int[MAX_SMALL_PAGE_COUNT * buckets.length];
+        int count = 0;
+        for (int index = 0; index < buckets.length; index++) {
+            for (int page = 0; page < pageCounts[index] && pageCounts[index] <= MAX_SMALL_PAGE_COUNT; page++) {
+                pageIds[count++] = pageLists[index][page];
+            }
+        }
+        prefetchPages(pageIds, count);
+    }
+
+    private void prefetchPages(int[] pageIds, int count) {
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            pages.prefetchRows(pageIds, from, to, buffers);
+            for (int offset = CACHE_LINE_BYTES; offset < PAGE_ROWS * width * Long.BYTES; offset += CACHE_LINE_BYTES) {
                 buffers.prefetch(to - from, offset);
             }
         }

@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeltaTable {
     private static final int MAX_BUCKET_ROWS = 2048;
-    private static final int MIN_BUCKET_ROWS = 64;
-    /** Rewriting a bucket costs about as much as this many scans of it. */
-    private static final int LOOKUPS_PER_SPLIT = 12;
+    private static final int MIN_BUCKET_ROWS = 32;
+    /** A bucket that is scanned more often than this between two rewrites is split. */
+    private static final int LOOKUPS_PER_SPLIT = 4;
+
+    private static final int PREFETCHED_GROUP_COUNT = 32;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -110,6 +112,24 @@ public final class DeltaTable {
         trie.forEachLeaf(hashWords(groupKey, 0, layout.groupWidth()), leaf -> scanBucket(leaf, groupKey, rows));
     }
 
+    /**
+     * Loads the small buckets of some group keys from index {@code from} on, with their cache misses overlapped, and returns
+     * the index after the last of them.
+     */
+    public int prefetchGroups(long[][] keyColumns, int from, int to) {
+        int count = Math.min(PREFETCHED_GROUP_COUNT, to - from);
+        int[] leafIndexes = hashGroupKeys(keyColumns, from, count);
+        for (int index = 0; index < count; index++) {
+            leafIndexes[index] = Math.max(0, trie.findLeafIndex(leafIndexes[index]));
+        }
+        Bucket[] buckets = new Bucket[count];
+        for (int index = 0; index < count; index++) {
+            buckets[index] = trie.getLeaves().get(leafIndexes[index]);
+        }
+        pages.prefetchSmallBuckets(buckets);
+        return from + count;
+    }
+
     /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
     public boolean isSplitDue(long[] groupKey) {
         Bucket bucket = findFirstLeaf(groupKey);
@@ -182,7 +202,9 @@ public final class DeltaTable {
     private void scanBucket(Bucket bucket, long[] groupKey, IntArrayList rows) {
         int count = pages.getRowCount(bucket);
         bucket.lookupCount++;
-        pages.prefetchPages(bucket);
+        if (bucket.pages.size() > BucketPages.MAX_SMALL_PAGE_COUNT) {
+            pages.prefetchPages(bucket);
+        }
         for (int from = 0; from < count; from += BucketPages.PAGE_ROWS) {
             int firstRow = BucketPages.getRow(bucket, from);
             long address = pages.getAddress(firstRow);

@@ -18,8 +18,7 @@ public abstract class ConsolidationLoop {
     private static final Map<List<Integer>, ConsolidationLoop> LOOPS_BY_SHAPE = new ConcurrentHashMap<>();
 
     private static final String TEMPLATE = """
-            public int consolidateRows(long[] words, int from, int to, ValuePool pool) {
-                int[] slots = new int[Integer.highestOneBit((to - from) / $stride + 1) * 4];
+            public int consolidateRows(long[] words, int from, int to, int[] slots, ValuePool pool) {
                 int mask = slots.length - 1;
                 int shift = Integer.numberOfLeadingZeros(mask) + 32;
                 int end = from;
@@ -95,6 +94,10 @@ public abstract class ConsolidationLoop {
         return sum;
     }
 
-    /** Consolidates the rows that lie back to back in {@code words[from..to)}, and returns their new end. */
-    public abstract int consolidateRows(long[] words, int from, int to, ValuePool pool);
+    /**
+     * Consolidates the rows that lie back to back in {@code words[from..to)}, and returns their new end.
+     *
+     * @param slots zeros; their number is a power of two above that of the rows
+     */
+    public abstract int consolidateRows(long[] words, int from, int to, int[] slots, ValuePool pool);
 }

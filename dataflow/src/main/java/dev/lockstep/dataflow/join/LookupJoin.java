@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.operator.CombineOperator;
+import dev.lockstep.dataflow.runtime.AppendedRows;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -73,7 +74,7 @@ public final class LookupJoin extends JoinOperator {
             return thresholdSide;
         }
         return shape.uniqueKey() == null
-                ? new AppendedSide(context, "left", shape, leftKeys)
+                ? new AppendedSide(new AppendedRows(context, "left", shape, leftKeys), scratch)
                 : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
     }
 

@@ -1,12 +1,11 @@
 package dev.lockstep.dataflow.order;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
@@ -20,9 +19,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * MIN, MAX and STRING_AGG by group: dOut = new row - old row for each changed group. A stored row is the keys followed by
- * the calls' distinct arguments and sort keys. An extremum is the first row of a {@link TopRows}; a STRING_AGG is built
- * again from the whole group, which is also the size of its result.
+ * STRING_AGG by group, with any MIN and MAX beside it: dOut = new row - old row for each changed group. A stored row is the
+ * keys followed by the calls' distinct arguments and sort keys. A changed group is read as a whole, which is also the size
+ * of its result.
  */
 public final class OrderedAggregateOperator extends PartitionOperator<OrderedAggregateOperator.Group> {
     private final int keyCount;
@@ -32,14 +31,9 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
     /** A call whose arguments are the stored columns {@code arguments}. */
     private record Call(boolean isConcatenation, List<Integer> arguments, RowOrdering ordering) {}
 
-    /** A group's extrema by call index, and during a timestamp its previous output row. */
+    /** During a timestamp, a group's previous output row. */
     static final class Group {
-        private final @Nullable TopRows[] extrema;
         private long @Nullable [] oldRow;
-
-        private Group(int callCount) {
-            extrema = new TopRows[callCount];
-        }
     }
 
     private OrderedAggregateOperator(
@@ -55,7 +49,14 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
         }
     }
 
-    public static OrderedAggregateOperator create(OperatorContext context, Operator.OrderedAggregate aggregate) {
+    /** Returns the operator for any ordered aggregate; one without STRING_AGG has a faster one. */
+    public static StreamOperator create(OperatorContext context, Operator.OrderedAggregate aggregate) {
+        return aggregate.calls().stream().anyMatch(call -> call.function() == AggregateFunction.STRING_AGG)
+                ? new OrderedAggregateOperator(context, aggregate, listStoredColumns(context, aggregate))
+                : new ExtremumOperator(context, aggregate);
+    }
+
+    static List<Expression> listStoredColumns(OperatorContext context, Operator.OrderedAggregate aggregate) {
         Set<Expression> columns = new LinkedHashSet<>();
         for (int column = 0; column < aggregate.keyCount(); column++) {
             columns.add(new Expression.ColumnReference(
@@ -65,7 +66,7 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
             columns.addAll(call.arguments());
             call.ordering().forEach(key -> columns.add(key.expression()));
         }
-        return new OrderedAggregateOperator(context, aggregate, List.copyOf(columns));
+        return List.copyOf(columns);
     }
 
     private Call bindCall(AggregateCall call, List<Expression> columns) {
@@ -92,27 +93,17 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
 
     @Override
     Group createSummary(Partition partition) {
-        Group group = new Group(calls.size());
-        for (int index = 0; index < calls.size(); index++) {
-            Call call = calls.get(index);
-            group.extrema[index] = call.isConcatenation() ? null : new TopRows(call.ordering(), 1, partition);
-        }
-        return group;
+        return new Group();
     }
 
     @Override
     void prepareSummary(Partition partition, Group group) {
-        group.oldRow = computeRow(partition, group);
+        group.oldRow = computeRow(partition);
     }
 
     @Override
     void updateSummary(Partition partition, Group group) {
-        for (TopRows extremum : group.extrema) {
-            if (extremum != null) {
-                extremum.applyChanges(partition, TopRows::ignoreChange);
-            }
-        }
-        long[] newRow = computeRow(partition, group);
+        long[] newRow = computeRow(partition);
         if (group.oldRow != null) {
             addOutput(group.oldRow, -1);
         }
@@ -121,17 +112,16 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
         }
     }
 
-    private long @Nullable [] computeRow(Partition partition, Group group) {
+    private long @Nullable [] computeRow(Partition partition) {
         if (partition.getSize() == 0) {
             return null;
         }
         long[] words = Arrays.copyOf(partition.getKey().words(), keyCount + calls.size());
         for (int index = 0; index < calls.size(); index++) {
             Call call = calls.get(index);
-            TopRows extremum = group.extrema[index];
-            words[keyCount + index] = extremum == null
+            words[keyCount + index] = call.isConcatenation()
                     ? concatenate(call, partition)
-                    : requireNonNull(extremum.getFirstRow())[call.arguments().getFirst()];
+                    : partition.listRows(call.ordering()).getFirst()[call.arguments().getFirst()];
         }
         return words;
     }

@@ -12,13 +12,15 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@link PartitionOperator}, with the changes that the current timestamp makes to it. */
-final class Partition {
+final class Partition implements RowSource {
     private final Arrangement state;
     private final Key key;
     private final Batch delta;
     private final int[] deltaRows;
     private final int from;
     private final int to;
+    private int firstRow = RowTable.ABSENT;
+    private int size;
 
     /** The words of the partition columns. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -48,17 +50,22 @@ final class Partition {
         return key;
     }
 
-    /** Returns the number of distinct stored rows. */
-    int getSize() {
-        int firstRow = state.getTable().findGroup(key.words());
-        return firstRow == RowTable.ABSENT ? 0 : state.getTable().getGroupSize(firstRow);
+    /** Sets the id of the first stored row, which changes when the delta is stored. */
+    void setFirstRow(int row) {
+        firstRow = row;
+        size = row == RowTable.ABSENT ? 0 : state.getTable().getGroupSize(row);
     }
 
-    /** Visits each stored row and its weight, in no particular order. The array is reused between rows. */
-    void forEachRow(ObjLongConsumer<long[]> visitor) {
+    @Override
+    public int getSize() {
+        return size;
+    }
+
+    @Override
+    public void forEachRow(ObjLongConsumer<long[]> visitor) {
         RowTable table = state.getTable();
         long[] words = new long[delta.getColumnCount()];
-        for (int row = table.findGroup(key.words()); row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
+        for (int row = firstRow; row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
             visitor.accept(state.readValues(row, words), state.getWeight(row));
         }
     }

@@ -12,6 +12,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** A smaller partition is summarized again at each change, so that many small ones cost no heap. */
     private static final int MIN_CACHED_ROWS = 12;
+
+    /** Partitions are updated in blocks of about this many changes, so that their stored rows stay cached. */
+    private static final int BLOCK_ROWS = 512;
 
     private static final int MAX_RETAINED_DELTA_ROWS = 1 << 16;
 
@@ -81,23 +85,17 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
         delta.clear();
         input.drain(delta::appendAll);
-        List<Partition> partitions = listPartitions();
         outputChunk = scratch.allocateBatch(context.getNode().valueTypes().size());
-        List<S> summaries = new ArrayList<>(partitions.size());
-        for (Partition partition : partitions) {
-            S cached = cache.get(partition.getKey());
-            summaries.add(cached != null ? cached : createSummary(partition));
-            prepareSummary(partition, summaries.getLast());
-        }
-        scratch.forEachChunk(delta, state::addRows);
-        for (int index = 0; index < partitions.size(); index++) {
-            Partition partition = partitions.get(index);
-            updateSummary(partition, summaries.get(index));
-            if (partition.getSize() >= MIN_CACHED_ROWS) {
-                cache.put(partition.getKey(), summaries.get(index));
-            } else {
-                cache.remove(partition.getKey());
+        int[] rows = new int[delta.getRowCount()];
+        int[] ends = sortByPartition(rows);
+        for (int from = 0, to = 0; from < ends.length; from = to) {
+            int firstIndex = from == 0 ? 0 : ends[from - 1];
+            while (to < ends.length && (to == from || ends[to] - firstIndex <= BLOCK_ROWS)) {
+                to++;
             }
+            long mark = scratch.getMark();
+            updatePartitions(rows, firstIndex, Arrays.copyOfRange(ends, from, to));
+            scratch.release(mark);
         }
         output.addRows(outputChunk);
         output.drain(this::emit);
@@ -106,23 +104,62 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
     }
 
-    private List<Partition> listPartitions() {
-        Batch keys = Batches.projectColumns(delta, partitionColumns);
-        IntArrayList groups = new IntArrayList(delta.getRowCount());
-        scratch.forEachChunk(keys, chunk -> {
+    /** Fills {@code rows} with the delta's row indexes, ordered by partition, and returns where each partition ends. */
+    private int[] sortByPartition(int[] rows) {
+        IntArrayList groups = new IntArrayList(rows.length);
+        scratch.forEachChunk(Batches.projectColumns(delta, partitionColumns), chunk -> {
             int[] chunkGroups = scratch.allocateIndexes();
             partitionKeys.numberKeys(chunk, chunkGroups);
             groups.addElements(groups.size(), chunkGroups, 0, chunk.getRowCount());
         });
         int[] ends = new int[partitionKeys.getSize()];
-        int[] rows = new int[delta.getRowCount()];
         partitionKeys.clear();
         CountingSort.sortIndexes(groups.elements(), rows.length, ends, rows);
+        return ends;
+    }
+
+    /** Updates consecutive partitions, whose changes are the delta's rows from {@code rows[firstIndex]} on. */
+    private void updatePartitions(int[] rows, int firstIndex, int[] ends) {
+        Batch deltaKeys = Batches.projectColumns(delta, partitionColumns);
+        Batch keys = scratch.allocateBatch(partitionColumns.length);
         List<Partition> partitions = new ArrayList<>(ends.length);
-        for (int group = 0, from = 0; group < ends.length; from = ends[group++]) {
-            Partition.Key key = new Partition.Key(keys.copyRow(rows[from]));
-            partitions.add(new Partition(state, key, delta, rows, from, ends[group]));
+        for (int index = 0, from = firstIndex; index < ends.length; from = ends[index++]) {
+            keys.appendRow(deltaKeys, rows[from], 1);
+            partitions.add(new Partition(state, new Partition.Key(keys.copyRow(index)), delta, rows, from, ends[index]));
         }
-        return partitions;
+        state.prefetchRows(locatePartitions(keys, partitions), ends.length, MIN_CACHED_ROWS);
+        List<S> summaries = new ArrayList<>(ends.length);
+        for (Partition partition : partitions) {
+            S cached = partition.getSize() < MIN_CACHED_ROWS ? null : cache.remove(partition.getKey());
+            summaries.add(cached != null ? cached : createSummary(partition));
+            prepareSummary(partition, summaries.getLast());
+        }
+        storeChanges(rows, firstIndex, ends[ends.length - 1]);
+        locatePartitions(keys, partitions);
+        for (int index = 0; index < ends.length; index++) {
+            Partition partition = partitions.get(index);
+            updateSummary(partition, summaries.get(index));
+            if (partition.getSize() >= MIN_CACHED_ROWS) {
+                cache.put(partition.getKey(), summaries.get(index));
+            }
+        }
+    }
+
+    /** Finds each partition's first stored row, and returns their ids. */
+    private int[] locatePartitions(Batch keys, List<Partition> partitions) {
+        int[] firstRows = scratch.allocateIndexes();
+        state.getTable().findGroups(keys.getColumns(), keys.getRowCount(), firstRows);
+        for (int index = 0; index < partitions.size(); index++) {
+            partitions.get(index).setFirstRow(firstRows[index]);
+        }
+        return firstRows;
+    }
+
+    private void storeChanges(int[] rows, int from, int to) {
+        long mark = scratch.getMark();
+        for (int start = from; start < to; start += Scratch.CHUNK_ROWS) {
+            state.addRows(scratch.gatherRows(delta, rows, start, Math.min(Scratch.CHUNK_ROWS, to - start)));
+            scratch.release(mark);
+        }
     }
 }

@@ -57,6 +57,12 @@ final class RowOrdering implements Comparator<long[]> {
         return order;
     }
 
+    /** Compares two rows of one column. */
+    int compareSingleColumn(long left, long right) {
+        int order = left == right ? 0 : compareWords(keys[0], left, right);
+        return order != 0 ? order : Long.compare(pool.hash(left), pool.hash(right));
+    }
+
     /** Returns a range that excludes only rows that sort after {@code bound}. */
     WordRange getRangeUpTo(long @Nullable [] bound) {
         if (bound == null

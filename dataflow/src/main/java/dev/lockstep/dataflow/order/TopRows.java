@@ -25,12 +25,12 @@ final class TopRows {
     /** The last row that is held, or null if the whole partition is. */
     private long @Nullable [] bound;
 
-    TopRows(RowOrdering ordering, long limit, Partition partition) {
+    TopRows(RowOrdering ordering, long limit, RowSource partition) {
         this.ordering = ordering;
         this.limit = limit;
         this.selection = new TreeMap<>(ordering);
         this.reserve = new TreeMap<>(ordering);
-        partition.forEachRow((words, weight) -> addRow(words, weight, TopRows::ignoreChange));
+        partition.forEachRow((words, weight) -> addChange(words, weight, TopRows::ignoreChange));
         fillSelection(TopRows::ignoreChange);
     }
 
@@ -40,7 +40,11 @@ final class TopRows {
 
     /** Applies the partition's changes, which are already stored, and reports each change of the selection. */
     void applyChanges(Partition partition, ObjLongConsumer<long[]> listener) {
-        partition.forEachChange(ordering.getRangeUpTo(bound), (words, weight) -> addRow(words, weight, listener));
+        partition.forEachChange(ordering.getRangeUpTo(bound), (words, weight) -> addChange(words, weight, listener));
+        finishChanges(partition, listener);
+    }
+
+    void finishChanges(RowSource partition, ObjLongConsumer<long[]> listener) {
         fillSelection(listener);
         if (selectedWeight < limit && bound != null) {
             reloadReserve(partition);
@@ -55,7 +59,8 @@ final class TopRows {
     /** A listener for callers that need only the selection. */
     static void ignoreChange(long[] words, long weight) {}
 
-    private void addRow(long[] words, long weight, ObjLongConsumer<long[]> listener) {
+    /** Applies one change; {@link #finishChanges} must follow the last of a timestamp. */
+    void addChange(long[] words, long weight, ObjLongConsumer<long[]> listener) {
         if (bound != null && ordering.compare(words, bound) > 0) {
             return;
         }
@@ -108,13 +113,13 @@ final class TopRows {
     }
 
     /** Called with an empty reserve, so the selection holds every copy of every row up to its last. */
-    private void reloadReserve(Partition partition) {
+    private void reloadReserve(RowSource partition) {
         reserveCapacity = Math.clamp(partition.getSize() / ROWS_PER_RESERVED_ROW, INITIAL_RESERVE, 2 * reserveCapacity);
         long[] lastSelected = selection.isEmpty() ? null : selection.lastKey();
         bound = null;
         partition.forEachRow((words, weight) -> {
             if (lastSelected == null || ordering.compare(words, lastSelected) > 0) {
-                addRow(words, weight, TopRows::ignoreChange);
+                addChange(words, weight, TopRows::ignoreChange);
             }
         });
     }

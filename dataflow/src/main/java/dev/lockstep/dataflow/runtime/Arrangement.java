@@ -77,6 +77,27 @@ public final class Arrangement {
         table.set(row, storedColumns.length + 1 + measureCount, count);
     }
 
+    /** Walks the groups with fewer than {@code sizeLimit} rows side by side, so that their cache misses overlap. */
+    public void prefetchRows(int[] firstRows, int groupCount, int sizeLimit) {
+        int[] rows = scratch.allocateIndexes();
+        int count = 0;
+        for (int group = 0; group < groupCount; group++) {
+            rows[count] = firstRows[group];
+            count += firstRows[group] != RowTable.ABSENT && table.getGroupSize(firstRows[group]) < sizeLimit ? 1 : 0;
+        }
+        while (count > 0) {
+            int remainingCount = 0;
+            for (int index = 0; index < count; index++) {
+                rows[index] = table.getNextInGroup(rows[index]);
+            }
+            for (int index = 0; index < count; index++) {
+                rows[remainingCount] = rows[index];
+                remainingCount += rows[index] == RowTable.ABSENT ? 0 : 1;
+            }
+            count = remainingCount;
+        }
+    }
+
     public void forEachInGroup(int firstRow, IntConsumer visitor) {
         for (int row = firstRow; row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
             visitor.accept(row);
