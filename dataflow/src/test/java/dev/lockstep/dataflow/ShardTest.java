@@ -180,9 +180,12 @@ final class ShardTest {
         PhysicalPlan plan = createPlan(builder -> {
             List<Expression> columns = List.of(number(0), number(1));
             AggregateCall minimum = AggregateCall.of(AggregateFunction.MIN, number(1), DataType.BIGINT);
-            Operator.TopK second = new Operator.TopK(List.of(0), List.of(new SortKey(number(1), false, false)), 1, 1, false);
+            Operator.TopK second =
+                    new Operator.TopK(List.of(0), List.of(new SortKey(number(1), false, false)), 1, 1, false);
             PhysicalNode facts = scanByKey(builder, FACTS);
-            builder.add(createSink(20, columns, List.of(0), false), builder.add(new Operator.OrderedAggregate(1, List.of(minimum)), facts));
+            builder.add(
+                    createSink(20, columns, List.of(0), false),
+                    builder.add(new Operator.OrderedAggregate(1, List.of(minimum)), facts));
             builder.add(createSink(21, columns, List.of(), false), builder.add(second, facts));
         });
         try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 2), random)) {
@@ -193,7 +196,9 @@ final class ShardTest {
                 insertRows(FACTS, first, next, id -> 8 + id);
                 step(engine, null);
                 first = next;
-                assertThat(engine.readView(20, timestamp, pool)).hasSize(first + 1).contains(List.of(7L, (long) first));
+                assertThat(engine.readView(20, timestamp, pool))
+                        .hasSize(first + 1)
+                        .contains(List.of(7L, (long) first));
                 assertThat(engine.readView(21, timestamp, pool)).containsExactly(List.of(7L, first + 1L));
             }
         }

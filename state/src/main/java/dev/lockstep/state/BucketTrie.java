@@ -2,6 +2,7 @@ package dev.lockstep.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ final class BucketTrie {
 
     private final Bucket root = new Bucket(0, 0, 0);
     private final List<Bucket> leaves = new ArrayList<>(List.of(root));
+    /** By the low bits of a group hash, where the last descent ended. */
+    private final Bucket[] recentGroupRoots = Collections.nCopies(64, root).toArray(Bucket[]::new);
+
     private int[] directory = new int[2];
     private int directoryBits = 1;
 
@@ -34,15 +38,13 @@ final class BucketTrie {
     }
 
     Bucket findLeaf(long path) {
-        return descend(path, Long.SIZE);
+        return descend(findGroupRoot((int) (path >>> GROUP_HASH_BITS)), path, Long.SIZE);
     }
 
     /** Visits the leaves that may hold rows with this group hash. */
     void forEachLeaf(int groupHash, Consumer<Bucket> visitor) {
         int index = findLeafIndex(groupHash);
-        visitLeaves(
-                index == DEEPER ? descend((long) groupHash << GROUP_HASH_BITS, GROUP_HASH_BITS) : leaves.get(index),
-                visitor);
+        visitLeaves(index == DEEPER ? findGroupRoot(groupHash) : leaves.get(index), visitor);
     }
 
     /** Gives a leaf two empty children. */
@@ -72,8 +74,18 @@ final class BucketTrie {
         }
     }
 
-    private Bucket descend(long path, int maxDepth) {
-        Bucket bucket = root;
+    /** Returns the subtree of a large group, or else the leaf that holds the group. */
+    private Bucket findGroupRoot(int groupHash) {
+        long prefix = (long) groupHash << GROUP_HASH_BITS;
+        int slot = groupHash & (recentGroupRoots.length - 1);
+        Bucket recent = recentGroupRoots[slot];
+        boolean isAncestor = recent.depth == 0 || (recent.prefix ^ prefix) >>> (Long.SIZE - recent.depth) == 0;
+        recentGroupRoots[slot] = descend(isAncestor ? recent : root, prefix, GROUP_HASH_BITS);
+        return recentGroupRoots[slot];
+    }
+
+    private static Bucket descend(Bucket start, long path, int maxDepth) {
+        Bucket bucket = start;
         while (bucket.children != null && bucket.depth < maxDepth) {
             bucket = bucket.children[bucket.selectChild(path)];
         }

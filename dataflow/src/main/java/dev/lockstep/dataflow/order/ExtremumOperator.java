@@ -58,14 +58,17 @@ public final class ExtremumOperator extends StreamOperator {
         keyCount = aggregate.keyCount();
         width = keyCount + 1 + calls.size();
         storedColumns = new ColumnEvaluator(columns, context);
-        argumentColumns = calls.stream().mapToInt(call -> columns.indexOf(call.arguments().getFirst())).toArray();
+        argumentColumns = calls.stream()
+                .mapToInt(call -> columns.indexOf(call.arguments().getFirst()))
+                .toArray();
         orderings = calls.stream().map(this::createOrdering).toArray(RowOrdering[]::new);
         calls.forEach(_ -> runnersUp.add(new Int2ObjectOpenHashMap<>()));
         StreamShape shape = context.getInputShape(0).withValueCount(columns.size());
         int[] keyColumns = Batches.listRange(0, keyCount);
         input = context.createAccumulator(columns.size(), 0);
         inputRows = new AppendedRows(context, "rows", shape, keyColumns);
-        groups = context.openTable("groups", shape.createLayout(keyColumns, 1 + calls.size()).withScratchWidth(1));
+        groups = context.openTable(
+                "groups", shape.createLayout(keyColumns, 1 + calls.size()).withScratchWidth(1));
     }
 
     private RowOrdering createOrdering(AggregateCall call) {
@@ -110,7 +113,8 @@ public final class ExtremumOperator extends StreamOperator {
         for (int call = 0; call < orderings.length; call++) {
             long[] words = delta.getColumn(argumentColumns[call]);
             for (int index = 0; index < delta.getRowCount(); index++) {
-                applyValue(rows[index], call, words[index], delta.getWeight(index), getStateOffset(offsets[index], call));
+                applyValue(
+                        rows[index], call, words[index], delta.getWeight(index), getStateOffset(offsets[index], call));
             }
         }
     }
@@ -140,7 +144,8 @@ public final class ExtremumOperator extends StreamOperator {
             groups.set(row, keyCount + 1 + call, word);
             changedGroups.set(stateOffset, 0);
         }
-        TopRows cached = runnersUp.get(call).isEmpty() ? null : runnersUp.get(call).get(row);
+        TopRows cached =
+                runnersUp.get(call).isEmpty() ? null : runnersUp.get(call).get(row);
         if (cached != null) {
             cached.addChange(new long[] {word}, weight, TopRows::ignoreChange);
         }
@@ -153,7 +158,8 @@ public final class ExtremumOperator extends StreamOperator {
         boolean hasChanged = existed != exists;
         for (int call = 0; call < orderings.length && exists; call++) {
             finishExtremum(row, call, changedGroups.getLong(getStateOffset(offset, call)) == STALE);
-            hasChanged |= groups.get(row, keyCount + 1 + call) != changedGroups.getLong(getStateOffset(offset, call) - 1);
+            hasChanged |=
+                    groups.get(row, keyCount + 1 + call) != changedGroups.getLong(getStateOffset(offset, call) - 1);
         }
         if (hasChanged && existed) {
             appendOutput(output, row, -1, call -> changedGroups.getLong(getStateOffset(offset, call) - 1));
@@ -195,7 +201,8 @@ public final class ExtremumOperator extends StreamOperator {
     private void appendOutput(Batch output, int row, long weight, IntToLongFunction extrema) {
         int index = output.addRow(weight);
         for (int column = 0; column < width - 1; column++) {
-            output.getColumn(column)[index] = column < keyCount ? groups.get(row, column) : extrema.applyAsLong(column - keyCount);
+            output.getColumn(column)[index] =
+                    column < keyCount ? groups.get(row, column) : extrema.applyAsLong(column - keyCount);
         }
     }
 

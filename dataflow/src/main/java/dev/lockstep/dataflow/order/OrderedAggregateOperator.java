@@ -121,7 +121,8 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
             Call call = calls.get(index);
             words[keyCount + index] = call.isConcatenation()
                     ? concatenate(call, partition)
-                    : partition.listRows(call.ordering()).getFirst()[call.arguments().getFirst()];
+                    : partition.listRows(call.ordering())
+                            .getFirst()[call.arguments().getFirst()];
         }
         return words;
     }

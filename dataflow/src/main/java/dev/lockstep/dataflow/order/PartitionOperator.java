@@ -125,7 +125,8 @@ abstract class PartitionOperator<S> extends StreamOperator {
         List<Partition> partitions = new ArrayList<>(ends.length);
         for (int index = 0, from = firstIndex; index < ends.length; from = ends[index++]) {
             keys.appendRow(deltaKeys, rows[from], 1);
-            partitions.add(new Partition(state, new Partition.Key(keys.copyRow(index)), delta, rows, from, ends[index]));
+            partitions.add(
+                    new Partition(state, new Partition.Key(keys.copyRow(index)), delta, rows, from, ends[index]));
         }
         state.prefetchRows(locatePartitions(keys, partitions), ends.length, MIN_CACHED_ROWS);
         List<S> summaries = new ArrayList<>(ends.length);

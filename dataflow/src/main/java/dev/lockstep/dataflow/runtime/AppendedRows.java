@@ -45,7 +45,8 @@ public final class AppendedRows {
     }
 
     public void addRows(Batch delta) {
-        long[][] columns = Arrays.copyOf(Batches.projectColumns(delta, storedColumns).getColumns(), storedColumns.length + 1);
+        long[][] columns =
+                Arrays.copyOf(Batches.projectColumns(delta, storedColumns).getColumns(), storedColumns.length + 1);
         columns[storedColumns.length] = delta.getWeights();
         table.appendRows(columns, delta.getRowCount());
     }
