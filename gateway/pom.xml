@@ -39,4 +39,12 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>../console/src/main</directory>
+        <targetPath>dev/lockstep/gateway/console</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

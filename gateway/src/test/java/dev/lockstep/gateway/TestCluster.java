@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -120,7 +121,7 @@ final class TestCluster {
         return GatewayServer.start(
                 gateway,
                 new GatewayOptions(address, address, sslContext, List.of(ALLOWED_ORIGIN), maxConnectionCount, 1),
-                () -> "test_metric 1\n");
+                _ -> CompletableFuture.completedFuture(""));
     }
 
     static LockstepClient connect(String userName, String password, int... ports) {

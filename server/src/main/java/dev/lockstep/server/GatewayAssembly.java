@@ -20,6 +20,8 @@ import java.util.List;
 
 /** Starts a gateway's core and the servers on its three client ports. */
 final class GatewayAssembly {
+    private record Components(Gateway gateway, NodeMetrics metrics) {}
+
     private GatewayAssembly() {}
 
     static void start(
@@ -30,14 +32,20 @@ final class GatewayAssembly {
             List<Address> sequencers,
             RoleSettings.Gateway settings)
             throws IOException {
-        Gateway gateway = environment
+        Components components = environment
                 .callOnEventLoop(() -> {
-                    Messenger messenger = new Messenger(environment);
+                    Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                     SequencerClient sequencer = new SequencerClient(messenger, sequencers, descriptor);
-                    return new Gateway(
-                            environment, sequencer, new WorkerClient(messenger, sequencer), settings.initialPassword());
+                    return new Components(
+                            new Gateway(
+                                    environment,
+                                    sequencer,
+                                    new WorkerClient(messenger, sequencer),
+                                    settings.initialPassword()),
+                            new NodeMetrics(messenger, sequencer, metrics));
                 })
                 .join();
+        Gateway gateway = components.gateway();
         SslContext sslContext =
                 options.certificates() == null ? null : options.certificates().createPublicServerContext();
         // The HTTP port opens last, because its health check stands for all three.
@@ -57,6 +65,6 @@ final class GatewayAssembly {
                         settings.allowedOrigins(),
                         settings.maxConnectionCount(),
                         settings.threadCount()),
-                metrics::scrape);
+                components.metrics());
     }
 }

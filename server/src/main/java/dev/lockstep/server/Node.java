@@ -38,7 +38,7 @@ public final class Node {
             case RoleSettings.Sequencer role ->
                 environment
                         .callOnEventLoop(() -> {
-                            Messenger messenger = new Messenger(environment);
+                            Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                             return new WorkerCoordinator(
                                     messenger,
                                     new SequencerNode(messenger, role.sequencer(), descriptor),
@@ -47,12 +47,16 @@ public final class Node {
                         .join();
             case RoleSettings.Log _ ->
                 environment
-                        .callOnEventLoop(() -> new LogService(new Messenger(environment), sequencers, descriptor))
+                        .callOnEventLoop(() -> new LogService(
+                                NodeMetrics.createMessenger(environment, metrics), sequencers, descriptor))
                         .join();
             case RoleSettings.Worker role ->
                 environment
-                        .callOnEventLoop(
-                                () -> new WorkerNode(new Messenger(environment), sequencers, descriptor, role.worker()))
+                        .callOnEventLoop(() -> new WorkerNode(
+                                NodeMetrics.createMessenger(environment, metrics),
+                                sequencers,
+                                descriptor,
+                                role.worker()))
                         .join();
             case RoleSettings.Gateway role ->
                 GatewayAssembly.start(environment, metrics, descriptor, options, sequencers, role);

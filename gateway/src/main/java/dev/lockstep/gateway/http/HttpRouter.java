@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Checks a request's origin and credentials, and passes it to its endpoint. */
 final class HttpRouter {
@@ -32,7 +31,7 @@ final class HttpRouter {
     private final HttpAuthentication authentication;
     private final Map<String, Route> routesByPath;
 
-    HttpRouter(ConnectionContext context, List<String> allowedOrigins, Supplier<String> metricsSource) {
+    HttpRouter(ConnectionContext context, List<String> allowedOrigins, MetricsSource metricsSource) {
         gateway = context.gateway();
         originPolicy = new OriginPolicy(allowedOrigins);
         authentication = new HttpAuthentication(gateway);
@@ -60,7 +59,10 @@ final class HttpRouter {
                         (exchange, _) -> exchange.sendResponse(
                                 HttpResponseStatus.OK,
                                 "text/plain; version=0.0.4; charset=utf-8",
-                                metricsSource.get().getBytes(UTF_8))));
+                                metricsSource
+                                        .fetchMetrics(exchange.getParameters().get("node"))
+                                        .join()
+                                        .getBytes(UTF_8))));
     }
 
     /** Responds to the request, and returns how much of its unread body is worth skipping to keep the connection. */

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Supplier;
 
 /** The HTTP port. Netty decodes the protocol, and each connection's requests run in order on one virtual thread. */
 public final class HttpService implements PortProtocol {
@@ -31,7 +30,7 @@ public final class HttpService implements PortProtocol {
 
     private final HttpRouter router;
 
-    public HttpService(ConnectionContext context, List<String> allowedOrigins, Supplier<String> metricsSource) {
+    public HttpService(ConnectionContext context, List<String> allowedOrigins, MetricsSource metricsSource) {
         this.router = new HttpRouter(context, allowedOrigins, metricsSource);
     }
 

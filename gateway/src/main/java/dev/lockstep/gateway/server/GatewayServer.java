@@ -8,6 +8,7 @@ import dev.lockstep.gateway.binary.BinaryService;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
 import dev.lockstep.gateway.http.HttpService;
+import dev.lockstep.gateway.http.MetricsSource;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,7 +18,6 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 
 /** Serves a {@link Gateway} on its HTTP port and on the Java client's binary port. */
 public final class GatewayServer implements AutoCloseable {
@@ -31,7 +31,7 @@ public final class GatewayServer implements AutoCloseable {
     private final int httpPort;
     private final int clientPort;
 
-    private GatewayServer(Gateway gateway, GatewayOptions options, Supplier<String> metricsSource) {
+    private GatewayServer(Gateway gateway, GatewayOptions options, MetricsSource metricsSource) {
         this.options = options;
         this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
@@ -45,8 +45,8 @@ public final class GatewayServer implements AutoCloseable {
         }
     }
 
-    /** Binds both ports. metricsSource returns the Prometheus text for {@code /metrics}. */
-    public static GatewayServer start(Gateway gateway, GatewayOptions options, Supplier<String> metricsSource) {
+    /** Binds both ports. */
+    public static GatewayServer start(Gateway gateway, GatewayOptions options, MetricsSource metricsSource) {
         return new GatewayServer(gateway, options, metricsSource);
     }
 

@@ -1,6 +1,6 @@
 /** Calls to the gateway's HTTP interface, authenticated by a token that lasts for the browser tab. */
 
-/** @import { ApiError, ClusterStatus, StatementResult } from "#types" */
+/** @import { ApiError, ClusterStatus, StatementResult } from "../types.js" */
 
 const TOKEN_KEY = "lockstep.token";
 const STATUS_TIMEOUT_MILLIS = 3000;
@@ -58,7 +58,8 @@ export async function signIn(user, password) {
 
 export async function fetchStatus() {
   const response = await sendRequest("/v1/status", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MILLIS) });
-  return /** @type {ClusterStatus} */ (await response.json());
+  const status = /** @type {ClusterStatus} */ (await response.json());
+  return status;
 }
 
 /** @param {string} sql */

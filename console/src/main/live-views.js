@@ -1,6 +1,6 @@
 /** Shows several views from one feed, so that all of them are always rendered at the same timestamp. */
 
-/** @import { ApiError, FeedEvent, Row, Schema } from "#types" */
+/** @import { ApiError, FeedEvent, Row, Schema } from "../types.js" */
 import { getToken, parseExactJson, sendRequest } from "./api.js";
 import { createElement, createTable, getElement, getErrorMessage, replaceTable, setText } from "./dom.js";
 

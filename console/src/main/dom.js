@@ -1,6 +1,6 @@
 /** DOM helpers. Data is only ever assigned as text, never as markup. */
 
-/** @import { Row, Schema } from "#types" */
+/** @import { Row, Schema } from "../types.js" */
 
 const MAX_RENDERED_ROWS = 200;
 const NUMBER_TYPE = /^(smallint|integer|bigint|numeric|double)/;

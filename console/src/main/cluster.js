@@ -1,6 +1,6 @@
 /** Renders the cluster's status: health, charts, the node map and the state size of each view. */
 
-/** @import { ClusterStatus, NodeStatus, ViewStatus } from "#types" */
+/** @import { ClusterStatus, NodeStatus, ViewStatus } from "../types.js" */
 import { TimeSeriesChart } from "./chart.js";
 import { createElement, createTable, getElement, replaceTable, setText } from "./dom.js";
 
