@@ -103,6 +103,25 @@ class RowSnapshotTest {
         assertThat(pool.getValueCount()).isZero();
     }
 
+    @Test
+    void returnsTheUndoMemoryOfABurstOfChanges() {
+        MemoryBudget budget = MemoryBudget.createUnlimited();
+        try (StateStore busyStore = new StateStore(pool, budget)) {
+            RowTable counter = busyStore.openTable("t", TableLayout.of(0, 1).withVersioning(true));
+            int row = counter.findOrInsert(new long[0]);
+            busyStore.beginStep(1);
+            for (int count = 0; count < 12_000_000; count++) {
+                counter.set(row, 0, count);
+            }
+            long peakBytes = budget.getUndoBytes();
+
+            busyStore.beginStep(2 * StateStore.HISTORY_MILLIS);
+
+            assertThat(budget.getUndoBytes()).isLessThan(peakBytes / 2);
+        }
+        assertThat(budget.getUndoBytes()).isZero();
+    }
+
     private void runStep(int groupCount, int changeCount) {
         store.beginStep(store.getTimestamp() + STEP_MILLIS);
         double removalProbability = random.nextDouble();

@@ -203,6 +203,8 @@ public final class WorkerNode {
     private void registerMetrics(MeterRegistry metrics) {
         MemoryBudget budget = context.configuration().memoryBudget();
         metrics.gauge("lockstep.worker.state.resident.bytes", budget, MemoryBudget::getResidentBytes);
+        metrics.gauge("lockstep.worker.state.undo.bytes", budget, MemoryBudget::getUndoBytes);
+        metrics.gauge("lockstep.worker.state.chunk.bytes", budget, MemoryBudget::getResidentColdBytes);
         metrics.gauge("lockstep.worker.state.spilled.bytes", budget, MemoryBudget::getSpilledBytes);
     }
 }

@@ -1,8 +1,9 @@
 package dev.lockstep.state.memory;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -13,13 +14,16 @@ import java.util.Set;
 public final class Allocator implements AutoCloseable {
     public static final long HUGE_PAGE_BYTES = Libc.HUGE_PAGE_BYTES;
 
-    /** The size of the recycled blocks that logs are made of. */
+    /** The size of the recycled blocks that undo logs are made of. */
     public static final int BLOCK_BYTES = 64 << 10;
+
+    private static final int MAX_SPARE_BLOCK_COUNT = 512;
 
     private final MemoryBudget budget;
     private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
     private final Set<Region> regions = new HashSet<>();
-    private final LongArrayList freeBlocks = new LongArrayList();
+    private final LongLinkedOpenHashSet freeBlocks = new LongLinkedOpenHashSet();
+    private final Long2IntOpenHashMap usedBlockCountByPage = new Long2IntOpenHashMap();
 
     public Allocator(MemoryBudget budget) {
         this.budget = budget;
@@ -45,15 +49,28 @@ public final class Allocator implements AutoCloseable {
     public long allocateBlock() {
         if (freeBlocks.isEmpty()) {
             long page = allocate(HUGE_PAGE_BYTES);
-            for (long offset = HUGE_PAGE_BYTES - BLOCK_BYTES; offset >= 0; offset -= BLOCK_BYTES) {
+            budget.addUndoBytes(HUGE_PAGE_BYTES);
+            for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += BLOCK_BYTES) {
                 freeBlocks.add(page + offset);
             }
         }
-        return freeBlocks.popLong();
+        long address = freeBlocks.removeFirstLong();
+        usedBlockCountByPage.addTo(address & -HUGE_PAGE_BYTES, 1);
+        return address;
     }
 
+    /** Frees a block, and its page too once that is unused, so that a burst of changes does not keep its memory. */
     public void freeBlock(long address) {
+        long page = address & -HUGE_PAGE_BYTES;
         freeBlocks.add(address);
+        if (usedBlockCountByPage.addTo(page, -1) == 1 && freeBlocks.size() > MAX_SPARE_BLOCK_COUNT) {
+            for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += BLOCK_BYTES) {
+                freeBlocks.remove(page + offset);
+            }
+            usedBlockCountByPage.remove(page);
+            budget.addUndoBytes(-HUGE_PAGE_BYTES);
+            free(page);
+        }
     }
 
     /** Reserves a region. A cold one is rarely read, and spills long before the budget is exhausted. */
@@ -76,6 +93,8 @@ public final class Allocator implements AutoCloseable {
         regions.forEach(Region::unmap);
         regions.clear();
         freeBlocks.clear();
+        budget.addUndoBytes(-usedBlockCountByPage.size() * HUGE_PAGE_BYTES);
+        usedBlockCountByPage.clear();
     }
 
     private void release(long address, long sizeBytes) {

@@ -24,6 +24,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
     private final AtomicBoolean hasSpillFailed = new AtomicBoolean();
+    private final AtomicLong undoBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
 
     private MemoryBudget(long limitBytes, @Nullable SpillFile spillFile) {
@@ -55,9 +56,23 @@ public final class MemoryBudget implements AutoCloseable {
         return residentBytes.get();
     }
 
+    /** Returns the part of {@link #getResidentBytes} that holds the rows of large keyless tables. */
+    public long getResidentColdBytes() {
+        return residentColdBytes.get();
+    }
+
+    /** Returns the part of {@link #getResidentBytes} that is reserved for large undo logs. */
+    public long getUndoBytes() {
+        return undoBytes.get();
+    }
+
     /** Returns the bytes of state that are backed by the spill file. */
     public long getSpilledBytes() {
         return spilledBytes.get();
+    }
+
+    void addUndoBytes(long deltaBytes) {
+        undoBytes.addAndGet(deltaBytes);
     }
 
     void addResidentBytes(long deltaBytes) {
