@@ -1,0 +1,69 @@
+# The sequencers: MicroRaft on one event loop, behind a restart gate
+
+## Problem
+
+Saved input needs a total order that survives the loss of any one disk, a failover within 750 ms, and code that runs in a
+deterministic simulation. MicroRaft can be driven by an injected executor and clock, but its store must block on fsync, its
+timeouts are whole seconds, and like any Raft it loses committed entries when a member returns with an old disk.
+
+## Decisions
+
+**No blocking fsync.** The store returns at once. Responses wait until the state that they report is durable, and
+MicroRaft's flush task runs only at a moment when the whole log is. That also lets the followers commit without the leader's
+disk: with a 5 s disk on the leader, a simulated commit still takes under 50 ms.
+
+**Generations instead of a term bump.** The first design of the gate raised the term after a restart so that the leader
+would forget the member's acknowledgments. That costs an election for each restart, and with 5 members it misses a leader
+that is not among the three who answer. Instead each start claims a generation, every message carries all generations, and
+a leader that sees a new one resets that member's match index. Replacing a member then needs no Raft membership change: it
+is a claim from another address. The cost is one use of MicroRaft's internal state classes, in `RaftPeers`.
+
+**Retention in uptime.** Fences in timestamps would expire every upload and retry after an outage of 10 minutes. Each
+record advances an uptime counter by at most 250 ms, and blob ids carry that counter.
+
+**Accept or refuse, never trim.** The sequencers could skip the part of a retry that is already applied. Then a later line
+could apply before the gateway has found that an earlier one has different content, so they refuse the whole entry, and the
+gateway compares and submits again.
+
+## Pacing
+
+The first rule kept two timestamps in flight, and issued one every 200 ms regardless while input waited. With steps longer
+than 200 ms that built a backlog of seconds. Now the next timestamp is issued at 75% of the recent step time, and without
+progress only after a stall of 1 s. Age of the published timestamp, in a simulation of 6 workers with a 20 ms interval:
+
+| Mean time of a compute task | Two in flight, p50 / p99 | By step time, p50 / p99 |
+|---|---|---|
+| 1 ms | 25 / 98 ms | 25 / 94 ms |
+| 5 ms | 54 / 115 ms | 51 / 118 ms |
+| 15 ms | 241 / 381 ms | 172 / 280 ms |
+| 40 ms | 4,846 / 8,026 ms | 856 / 1,395 ms |
+
+A size limit for timestamps that follows the measured throughput was rejected on paper: where the fixed cost of a step
+exceeds the target, it shrinks the timestamps without end. The limit follows the node count instead.
+
+## Measurements
+
+Three sequencers, three log nodes and one client as processes on a shared 32-core machine; the client writes and submits
+75 KB every 5 ms, with a 20 ms interval.
+
+| Case | Time from write to acknowledgment |
+|---|---|
+| Healthy | p50 15 ms, p99 26 ms |
+| A log node paused for 4 s | at most 41 ms |
+| The leader paused, twice | at most 374 ms and 389 ms |
+| The leader killed, twice | at most 369 ms and 384 ms |
+
+After a minute the leader used 14% of a core and a follower 10%, without the compiler threads. The profile is flat, as 50
+timestamps a second leave the code cold. Compiling with C1 only was no better: 18% and 11%. Dropping MicroRaft's empty append
+after each commit removes half of the Raft messages; its gain in CPU was not measured.
+
+## Failures
+
+- **An unreachable floor.** Two members restarted and took their floor from the third's uncommitted entries. Its file was
+  then corrupted, and nobody could ever be elected. The gate now probes until the member has caught up. One seed in 2,000.
+- **MicroRaft ignores the term of a refused pre-vote.** The member with the longest log stayed at term 4 while the others
+  were at 6, and each side refused the other forever. One seed in 10,000.
+- **A former leader still serves snapshot chunks,** on which a follower without a leader throws. MicroRaft only logs that,
+  so it was found by reading the log of passing seeds.
+- **Elections every second** on a machine with a load average of 80. The timeout now doubles with each election beyond the
+  third in 30 s.
