@@ -1,5 +1,11 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
+import java.util.IdentityHashMap;
+import java.util.stream.IntStream;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
@@ -14,7 +20,10 @@ public final class SqlLimits {
 
     private static final int MAX_EXPRESSION_NODE_COUNT = 250_000;
 
-    private SqlLimits() {}
+    private static final int MAX_PLAN_DEPTH = 500;
+private static final int MAX_UNION_BRANCH_COUNT = 10_000;
+
+private SqlLimits() {}
 
     /** Returns {@code expression} unless it is too large. Constructs that repeat an operand can grow it exponentially. */
     public static Expression checkExpressionSize(Expression expression) {
@@ -22,7 +31,20 @@ public final class SqlLimits {
         return expression;
     }
 
-    private static int countNodes(Expression expression, int precedingCount) {
+    /** Bounds a plan's depth, and how often unions repeat one input row, which shared subplans can double at each level. */
+public static void checkPlanSize(LogicalPlan plan) {
+ IdentityHashMap<LogicalPlan, Integer> depths = new IdentityHashMap<>();
+ IdentityHashMap<LogicalPlan, Integer> branchCounts = new IdentityHashMap<>();
+ for (LogicalPlan node : LogicalPlans.listNodes(plan)) {
+   int depth = 1 + node.getInputs().stream().mapToInt(input -> depths.getOrDefault(input, 0)).max().orElse(0);
+   IntStream inputBranchCounts = node.getInputs().stream().mapToInt(input -> branchCounts.getOrDefault(input, 1));
+   int branchCount = node instanceof UnionAll ? inputBranchCounts.sum() : node instanceof Aggregate ? 1 : inputBranchCounts.max().orElse(1);
+   checkLimit("plan depth", depth, MAX_PLAN_DEPTH);
+   checkLimit("union branch count", branchCount, MAX_UNION_BRANCH_COUNT);
+   depths.put(node, depth); branchCounts.put(node, branchCount);
+ } }
+
+private static int countNodes(Expression expression, int precedingCount) {
         int count = precedingCount + 1;
         checkLimit("expression node count", count, MAX_EXPRESSION_NODE_COUNT);
         for (Expression child : expression.children()) {

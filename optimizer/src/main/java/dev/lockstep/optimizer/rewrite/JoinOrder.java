@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
  * makes the fact table the root and each dimension a lookup.
  */
 final class JoinOrder {
+    /** Ordering from one root examines about n^2 joins, so beyond 40 sources only the first ones are tried as the root. */
+    private static final long MAX_EXAMINED_JOIN_COUNT = 64_000;
+
     /** A source and the conjuncts that can join it: the graph's predicates if INNER, otherwise its ON condition. */
     record Source(Relation relation, JoinKind kind, List<Expression> conjuncts) {}
 
@@ -75,7 +78,8 @@ final class JoinOrder {
                 .thenComparingInt(Order::root);
         return IntStream.range(0, sources.size())
                 .filter(root -> sources.get(root).kind() == JoinKind.INNER)
-                .mapToObj(this::orderFrom)
+                .limit(Math.max(1, MAX_EXAMINED_JOIN_COUNT / ((long) sources.size() * sources.size())))
+.mapToObj(this::orderFrom)
                 .min(cost)
                 .orElseThrow();
     }

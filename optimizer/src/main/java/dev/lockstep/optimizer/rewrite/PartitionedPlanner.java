@@ -33,7 +33,10 @@ final class PartitionedPlanner {
 
     private static final long UNLIMITED = LogicalPlan.TopK.UNLIMITED;
 
-    private final Relations relations;
+    /** A limit on peers plans its input twice, which nested windows would compound. */
+private static final int MAX_PEER_LIMIT_WINDOW_COUNT = 6;
+
+private final Relations relations;
     private final InputPlanner inputPlanner;
 
     PartitionedPlanner(Relations relations, InputPlanner inputPlanner) {
@@ -119,9 +122,8 @@ final class PartitionedPlanner {
                         .stream()
                         .distinct()
                         .toList();
-        if (keys.isEmpty()) {
-            return window.input();
-        }
+        long windowCount = LogicalPlans.listNodes(window).stream().filter(LogicalPlan.Window.class::isInstance).count();
+if (keys.isEmpty() || windowCount > MAX_PEER_LIMIT_WINDOW_COUNT) { return window.input(); }
         boolean isDense = window.calls().getFirst().function() == WindowFunction.DENSE_RANK;
         LogicalPlan candidates = isDense
                 ? new LogicalPlan.Aggregate(window.input(), keys, List.of())

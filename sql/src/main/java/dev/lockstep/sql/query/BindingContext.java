@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement: its catalog, parameters, variables and the relations that it reads. */
 public final class BindingContext {
-    private static final int MAX_PLAN_DEPTH = 1000;
     private static final int MAX_TABLE_REFERENCE_COUNT = 2000;
 
     private final Catalog catalog;
@@ -85,16 +84,7 @@ public final class BindingContext {
 
     /** Returns a completely bound plan with each expression in its final form. */
     public LogicalPlan finish(LogicalPlan plan) {
-        IdentityHashMap<LogicalPlan, Integer> depths = new IdentityHashMap<>();
-        for (LogicalPlan node : LogicalPlans.listNodes(plan)) {
-            int depth = 1
-                    + node.getInputs().stream()
-                            .mapToInt(input -> depths.getOrDefault(input, 0))
-                            .max()
-                            .orElse(0);
-            SqlLimits.checkLimit("plan depth", depth, MAX_PLAN_DEPTH);
-            depths.put(node, depth);
-        }
+        SqlLimits.checkPlanSize(plan);
         return LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
     }
 

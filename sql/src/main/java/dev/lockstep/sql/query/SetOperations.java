@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -48,7 +49,8 @@ final class SetOperations {
 
     private static LogicalPlan combinePlans(SetOperation operation, LogicalPlan left, LogicalPlan right) {
         if (operation.operator() == SetOperator.UNION) {
-            List<LogicalPlan> leftInputs = left instanceof UnionAll union ? union.inputs() : List.of(left);
+            LogicalPlan leftRows = !operation.isAll() && isDistinctUnion(left) ? left.getInputs().getFirst() : left;
+List<LogicalPlan> leftInputs = leftRows instanceof UnionAll union ? union.inputs() : List.of(leftRows);
             LogicalPlan union = new UnionAll(Plans.concatenate(leftInputs, List.of(right)));
             return operation.isAll() ? union : Plans.distinct(union);
         }
@@ -59,7 +61,10 @@ final class SetOperations {
         return Plans.keepLeadingColumns(rows, left.getColumnCount());
     }
 
-    /** Makes the k-th copy of a row distinct from the others, which reduces an ALL operation to the plain one. */
+    /** In a chain of UNIONs only the last one needs to remove duplicates. */
+private static boolean isDistinctUnion(LogicalPlan plan) { return plan instanceof Aggregate aggregate && aggregate.input() instanceof UnionAll union && aggregate.calls().isEmpty() && !aggregate.groupKeys().isEmpty() && aggregate.groupKeys().equals(Plans.getColumns(union)); }
+
+/** Makes the k-th copy of a row distinct from the others, which reduces an ALL operation to the plain one. */
     private static LogicalPlan numberDuplicates(LogicalPlan input) {
         WindowCall rowNumber =
                 new WindowCall(WindowFunction.ROW_NUMBER, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);
