@@ -62,13 +62,18 @@ class LargeShapeTest {
         executeAndCompare("DELETE FROM rates");
     }
 
-    @Test void searchesLongListsOfConstants() {
- comparison.execute("CREATE TABLE t (n integer, amount numeric, label text)");
- String list = IntStream.range(0, 300).mapToObj(index -> "'" + index * 7919 % 1000 + "'").collect(Collectors.joining(", "));
- comparison.createView("SELECT n, n IN (%1$s, NULL), amount NOT IN (%1$s, n + 0.5), label IN (%1$s) FROM t".formatted(list));
- executeAndCompare("INSERT INTO t SELECT nullif(g, 5), g / 2.0, g::text FROM generate_series(-10, 2100) g"); }
+    @Test
+    void searchesLongListsOfConstants() {
+        comparison.execute("CREATE TABLE t (n integer, amount numeric, label text)");
+        String list = IntStream.range(0, 300)
+                .mapToObj(index -> "'" + index * 7919 % 1000 + "'")
+                .collect(Collectors.joining(", "));
+        comparison.createView(
+                "SELECT n, n IN (%1$s, NULL), amount NOT IN (%1$s, n + 0.5), label IN (%1$s) FROM t".formatted(list));
+        executeAndCompare("INSERT INTO t SELECT nullif(g, 5), g / 2.0, g::text FROM generate_series(-10, 2100) g");
+    }
 
-/** Inserts {@code values} for each {@code g} in {@code seriesCount} consecutive series. */
+    /** Inserts {@code values} for each {@code g} in {@code seriesCount} consecutive series. */
     private void insertSeries(int seriesCount, String tableName, String values) {
         for (int index = 0; index < seriesCount; index++) {
             comparison.execute("INSERT INTO %s SELECT %s FROM generate_series(%d, %d) g"

@@ -2,6 +2,8 @@ package dev.lockstep.optimizer;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.optimizer.lowering.PlanLowering;
@@ -20,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Turns logical plans into physical plans. It uses no statistics, and its result is a deterministic function of its
@@ -44,6 +47,10 @@ public final class Optimizer {
 
     /** Optimizes with only the given optional rules. */
     public static PhysicalPlan optimize(Catalog catalog, Set<Rule> rules) {
+        return refuseDeepRecursion(() -> planViews(catalog, rules));
+    }
+
+    private static PhysicalPlan planViews(Catalog catalog, Set<Rule> rules) {
         Relations relations = new Relations();
         Map<Integer, Relation> definitions = ViewDefinitions.normalize(catalog, relations, rules);
         List<ViewFamily> families = rules.contains(Rule.MERGE_FAMILIES)
@@ -54,6 +61,10 @@ public final class Optimizer {
 
     /** Plans an ad hoc query in which {@code now()} is {@code timestamp}, in milliseconds since the epoch. */
     public static QueryPlan planQuery(Catalog catalog, LogicalPlan query, long timestamp) {
+        return refuseDeepRecursion(() -> planScansAndQuery(catalog, query, timestamp));
+    }
+
+    private static QueryPlan planScansAndQuery(Catalog catalog, LogicalPlan query, long timestamp) {
         LogicalPlan bound = LogicalPlans.transform(
                 query,
                 node -> LogicalPlans.mapExpressions(
@@ -67,5 +78,15 @@ public final class Optimizer {
         return new QueryPlan(
                 PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), relations, QUERY_RULES),
                 scans.getScans());
+    }
+
+    /** Planning recurses through views on views, whose total depth no limit on one statement bounds. It has no side effects. */
+    private static <T> T refuseDeepRecursion(Supplier<T> planner) {
+        try {
+            return planner.get();
+        } catch (StackOverflowError error) {
+            throw new LockstepException(
+                    ErrorCode.LIMIT_EXCEEDED, "queries and views are nested too deeply to plan", error);
+        }
     }
 }

@@ -1,14 +1,14 @@
 package dev.lockstep.sql;
 
-import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
-import java.util.IdentityHashMap;
-import java.util.stream.IntStream;
-import dev.lockstep.plan.logical.LogicalPlan;
-import dev.lockstep.plan.logical.LogicalPlans;
-import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
+import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.IdentityHashMap;
+import java.util.stream.IntStream;
 
 /** The limits on the size of a statement. Exceeding one throws LIMIT_EXCEEDED. */
 public final class SqlLimits {
@@ -21,9 +21,9 @@ public final class SqlLimits {
     private static final int MAX_EXPRESSION_NODE_COUNT = 250_000;
 
     private static final int MAX_PLAN_DEPTH = 500;
-private static final int MAX_UNION_BRANCH_COUNT = 10_000;
+    private static final int MAX_UNION_BRANCH_COUNT = 10_000;
 
-private SqlLimits() {}
+    private SqlLimits() {}
 
     /** Returns {@code expression} unless it is too large. Constructs that repeat an operand can grow it exponentially. */
     public static Expression checkExpressionSize(Expression expression) {
@@ -32,19 +32,28 @@ private SqlLimits() {}
     }
 
     /** Bounds a plan's depth, and how often unions repeat one input row, which shared subplans can double at each level. */
-public static void checkPlanSize(LogicalPlan plan) {
- IdentityHashMap<LogicalPlan, Integer> depths = new IdentityHashMap<>();
- IdentityHashMap<LogicalPlan, Integer> branchCounts = new IdentityHashMap<>();
- for (LogicalPlan node : LogicalPlans.listNodes(plan)) {
-   int depth = 1 + node.getInputs().stream().mapToInt(input -> depths.getOrDefault(input, 0)).max().orElse(0);
-   IntStream inputBranchCounts = node.getInputs().stream().mapToInt(input -> branchCounts.getOrDefault(input, 1));
-   int branchCount = node instanceof UnionAll ? inputBranchCounts.sum() : node instanceof Aggregate ? 1 : inputBranchCounts.max().orElse(1);
-   checkLimit("plan depth", depth, MAX_PLAN_DEPTH);
-   checkLimit("union branch count", branchCount, MAX_UNION_BRANCH_COUNT);
-   depths.put(node, depth); branchCounts.put(node, branchCount);
- } }
+    public static void checkPlanSize(LogicalPlan plan) {
+        IdentityHashMap<LogicalPlan, Integer> depths = new IdentityHashMap<>();
+        IdentityHashMap<LogicalPlan, Integer> branchCounts = new IdentityHashMap<>();
+        for (LogicalPlan node : LogicalPlans.listNodes(plan)) {
+            int depth = 1
+                    + node.getInputs().stream()
+                            .mapToInt(input -> depths.getOrDefault(input, 0))
+                            .max()
+                            .orElse(0);
+            IntStream inputBranchCounts =
+                    node.getInputs().stream().mapToInt(input -> branchCounts.getOrDefault(input, 1));
+            int branchCount = node instanceof UnionAll
+                    ? inputBranchCounts.sum()
+                    : node instanceof Aggregate ? 1 : inputBranchCounts.max().orElse(1);
+            checkLimit("plan depth", depth, MAX_PLAN_DEPTH);
+            checkLimit("union branch count", branchCount, MAX_UNION_BRANCH_COUNT);
+            depths.put(node, depth);
+            branchCounts.put(node, branchCount);
+        }
+    }
 
-private static int countNodes(Expression expression, int precedingCount) {
+    private static int countNodes(Expression expression, int precedingCount) {
         int count = precedingCount + 1;
         checkLimit("expression node count", count, MAX_EXPRESSION_NODE_COUNT);
         for (Expression child : expression.children()) {

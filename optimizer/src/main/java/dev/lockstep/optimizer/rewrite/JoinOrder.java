@@ -79,7 +79,7 @@ final class JoinOrder {
         return IntStream.range(0, sources.size())
                 .filter(root -> sources.get(root).kind() == JoinKind.INNER)
                 .limit(Math.max(1, MAX_EXAMINED_JOIN_COUNT / ((long) sources.size() * sources.size())))
-.mapToObj(this::orderFrom)
+                .mapToObj(this::orderFrom)
                 .min(cost)
                 .orElseThrow();
     }

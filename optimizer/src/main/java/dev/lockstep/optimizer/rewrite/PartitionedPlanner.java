@@ -34,9 +34,9 @@ final class PartitionedPlanner {
     private static final long UNLIMITED = LogicalPlan.TopK.UNLIMITED;
 
     /** A limit on peers plans its input twice, which nested windows would compound. */
-private static final int MAX_PEER_LIMIT_WINDOW_COUNT = 6;
+    private static final int MAX_PEER_LIMIT_WINDOW_COUNT = 6;
 
-private final Relations relations;
+    private final Relations relations;
     private final InputPlanner inputPlanner;
 
     PartitionedPlanner(Relations relations, InputPlanner inputPlanner) {
@@ -122,8 +122,12 @@ private final Relations relations;
                         .stream()
                         .distinct()
                         .toList();
-        long windowCount = LogicalPlans.listNodes(window).stream().filter(LogicalPlan.Window.class::isInstance).count();
-if (keys.isEmpty() || windowCount > MAX_PEER_LIMIT_WINDOW_COUNT) { return window.input(); }
+        long windowCount = LogicalPlans.listNodes(window).stream()
+                .filter(LogicalPlan.Window.class::isInstance)
+                .count();
+        if (keys.isEmpty() || windowCount > MAX_PEER_LIMIT_WINDOW_COUNT) {
+            return window.input();
+        }
         boolean isDense = window.calls().getFirst().function() == WindowFunction.DENSE_RANK;
         LogicalPlan candidates = isDense
                 ? new LogicalPlan.Aggregate(window.input(), keys, List.of())

@@ -22,7 +22,6 @@ import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;

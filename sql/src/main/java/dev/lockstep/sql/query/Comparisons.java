@@ -51,7 +51,8 @@ final class Comparisons {
         List<Expression> comparisons = unifyConstants(operand, elements).stream()
                 .map(element -> applyPredicate(symbol, operand, element))
                 .toList();
-        return SqlLimits.checkExpressionSize(isAll ? Expressions.and(comparisons) : SortedConstants.createDisjunction(comparisons));
+        return SqlLimits.checkExpressionSize(
+                isAll ? Expressions.and(comparisons) : SortedConstants.createDisjunction(comparisons));
     }
 
     /** As in PostgreSQL, several constants in the list of an IN take their common type with the operand. */

@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -12,6 +11,7 @@ import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.plan.logical.LogicalPlan.Window;
 import dev.lockstep.plan.logical.WindowCall;
@@ -49,8 +49,10 @@ final class SetOperations {
 
     private static LogicalPlan combinePlans(SetOperation operation, LogicalPlan left, LogicalPlan right) {
         if (operation.operator() == SetOperator.UNION) {
-            LogicalPlan leftRows = !operation.isAll() && isDistinctUnion(left) ? left.getInputs().getFirst() : left;
-List<LogicalPlan> leftInputs = leftRows instanceof UnionAll union ? union.inputs() : List.of(leftRows);
+            LogicalPlan leftRows = !operation.isAll() && isDistinctUnion(left)
+                    ? left.getInputs().getFirst()
+                    : left;
+            List<LogicalPlan> leftInputs = leftRows instanceof UnionAll union ? union.inputs() : List.of(leftRows);
             LogicalPlan union = new UnionAll(Plans.concatenate(leftInputs, List.of(right)));
             return operation.isAll() ? union : Plans.distinct(union);
         }
@@ -62,9 +64,15 @@ List<LogicalPlan> leftInputs = leftRows instanceof UnionAll union ? union.inputs
     }
 
     /** In a chain of UNIONs only the last one needs to remove duplicates. */
-private static boolean isDistinctUnion(LogicalPlan plan) { return plan instanceof Aggregate aggregate && aggregate.input() instanceof UnionAll union && aggregate.calls().isEmpty() && !aggregate.groupKeys().isEmpty() && aggregate.groupKeys().equals(Plans.getColumns(union)); }
+    private static boolean isDistinctUnion(LogicalPlan plan) {
+        return plan instanceof Aggregate aggregate
+                && aggregate.input() instanceof UnionAll union
+                && aggregate.calls().isEmpty()
+                && !aggregate.groupKeys().isEmpty()
+                && aggregate.groupKeys().equals(Plans.getColumns(union));
+    }
 
-/** Makes the k-th copy of a row distinct from the others, which reduces an ALL operation to the plain one. */
+    /** Makes the k-th copy of a row distinct from the others, which reduces an ALL operation to the plain one. */
     private static LogicalPlan numberDuplicates(LogicalPlan input) {
         WindowCall rowNumber =
                 new WindowCall(WindowFunction.ROW_NUMBER, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);

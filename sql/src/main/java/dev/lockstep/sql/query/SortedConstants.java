@@ -1,21 +1,22 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Case;
-import java.util.stream.Collectors;
-import dev.lockstep.core.DataType;
-import dev.lockstep.expression.evaluation.Evaluator;
-import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expressions;
-import java.util.List;
 import dev.lockstep.expression.Expression.Literal;
-import java.util.Map;
-import dev.lockstep.sql.decorrelation.Plans;
-import dev.lockstep.expression.ScalarFunction;
-import java.util.TreeMap;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.WordComparator;
+import dev.lockstep.sql.decorrelation.Plans;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 /** Tests membership in a long list of constants by binary search, as nested CASE expressions. */
 final class SortedConstants {
     /** Up to this many equalities stay a plain OR, which the optimizer understands and which is as fast. */
@@ -32,14 +33,17 @@ final class SortedConstants {
         }
         Expression operand = comparisons.getFirst().children().getFirst();
         Map<Boolean, List<Expression>> bySearchability = comparisons.stream()
-                .collect(Collectors.partitioningBy(comparison -> isEqualityWithConstant(comparison) && comparison.children().getFirst().equals(operand)));
+                .collect(Collectors.partitioningBy(comparison -> isEqualityWithConstant(comparison)
+                        && comparison.children().getFirst().equals(operand)));
         ValuePool pool = new ValuePool();
         WordComparator comparator = WordComparator.forType(operand.type());
         Map<Long, Expression> equalities = new TreeMap<>((left, right) -> comparator.compare(left, right, pool));
         for (Expression equality : bySearchability.getOrDefault(true, List.of())) {
             equalities.put(Evaluator.evaluateConstant(equality.children().getLast(), pool), equality);
         }
-        return Expressions.or(Plans.concatenate(List.of(createSearch(List.copyOf(equalities.values()))), bySearchability.getOrDefault(false, List.of())));
+        return Expressions.or(Plans.concatenate(
+                List.of(createSearch(List.copyOf(equalities.values()))),
+                bySearchability.getOrDefault(false, List.of())));
     }
 
     private static Expression createSearch(List<Expression> sortedEqualities) {
@@ -47,12 +51,19 @@ final class SortedConstants {
             return Expressions.or(sortedEqualities);
         }
         int middle = sortedEqualities.size() / 2;
-        Expression isBelow = new Call(ScalarFunction.LESS, sortedEqualities.get(middle).children(), DataType.BOOLEAN);
+        Expression isBelow =
+                new Call(ScalarFunction.LESS, sortedEqualities.get(middle).children(), DataType.BOOLEAN);
         When lowerHalf = new When(isBelow, createSearch(sortedEqualities.subList(0, middle)));
-        return new Case(List.of(lowerHalf), createSearch(sortedEqualities.subList(middle, sortedEqualities.size())), DataType.BOOLEAN);
+        return new Case(
+                List.of(lowerHalf),
+                createSearch(sortedEqualities.subList(middle, sortedEqualities.size())),
+                DataType.BOOLEAN);
     }
 
     private static boolean isEqualityWithConstant(Expression comparison) {
-        return comparison instanceof Call call && call.function() == ScalarFunction.EQUAL && call.arguments().getLast() instanceof Literal literal && literal.value() != null;
+        return comparison instanceof Call call
+                && call.function() == ScalarFunction.EQUAL
+                && call.arguments().getLast() instanceof Literal literal
+                && literal.value() != null;
     }
 }

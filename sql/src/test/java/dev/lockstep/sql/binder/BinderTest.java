@@ -143,8 +143,9 @@ class BinderTest {
         assertExceedsLimit("SELECT " + "nullif(".repeat(60) + "id" + ", 1)".repeat(60) + " FROM accounts");
         assertExceedsLimit("SELECT " + "(".repeat(60) + "id = 1"
                 + " BETWEEN true AND true)".repeat(60).replaceFirst(" BETWEEN true AND true", "") + " FROM accounts");
-        assertExceedsLimit("WITH w AS (SELECT 1) " + "SELECT * FROM (WITH w AS (TABLE w UNION ALL TABLE w) ".repeat(40) + "TABLE w" + ") s".repeat(40));
-assertExceedsLimit("SELECT 1 FROM accounts GROUP BY CUBE (" + "id, ".repeat(40) + "id)");
+        assertExceedsLimit("WITH w AS (SELECT 1) " + "SELECT * FROM (WITH w AS (TABLE w UNION ALL TABLE w) ".repeat(40)
+                + "TABLE w" + ") s".repeat(40));
+        assertExceedsLimit("SELECT 1 FROM accounts GROUP BY CUBE (" + "id, ".repeat(40) + "id)");
     }
 
     private void assertExceedsLimit(String text) {
