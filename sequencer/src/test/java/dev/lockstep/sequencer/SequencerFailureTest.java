@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerFailureTest {
     @Test
@@ -39,6 +41,19 @@ class SequencerFailureTest {
         cluster.submitEntry(entry);
 
         assertThat(cluster.simulation.getWallMillis() - startMillis).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void keepsAnAcknowledgedEntryWhenEveryMemberLosesPower(int sequencerCount) {
+        TestCluster cluster = new TestCluster(1, sequencerCount, 3);
+        cluster.submitEntry(cluster.createEntry("producer", 1, 7, 0));
+
+        cluster.sequencerMachines.forEach(SimulatedNode::losePower);
+        cluster.sequencerMachines.forEach(SimulatedNode::start);
+
+        assertThat(cluster.submitEntry(cluster.createEntry("producer", 8, 1, 0)))
+                .isInstanceOf(EntryOutcome.Accepted.class);
     }
 
     @Test

@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Three sequencers, some log nodes and one client in a simulation. */
+/** Sequencers, log nodes and one client in a simulation. */
 final class TestCluster {
     static final Duration TIMEOUT = Duration.ofMinutes(1);
     static final Duration RETENTION = Duration.ofSeconds(20);
@@ -34,13 +34,18 @@ final class TestCluster {
     final Map<Address, SequencerNode> sequencers = new HashMap<>();
     final Map<Address, LogNode> logNodes = new HashMap<>();
     final List<TimestampRecord> records = new ArrayList<>();
-    final List<Address> members = IntStream.range(0, 3)
-            .mapToObj(index -> new Address("sequencer", index))
-            .toList();
+    final List<Address> members;
     SequencerClient client;
     boolean isReportingProgress = true;
 
     TestCluster(long seed, int logNodeCount) {
+        this(seed, 3, logNodeCount);
+    }
+
+    TestCluster(long seed, int sequencerCount, int logNodeCount) {
+        members = IntStream.range(0, sequencerCount)
+                .mapToObj(index -> new Address("sequencer", index))
+                .toList();
         simulation = new Simulation(seed);
         members.forEach(address -> sequencerMachines.add(addSequencer(address, null)));
         IntStream.range(0, logNodeCount).forEach(_ -> addLogNode());

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  */
 final class Repairer {
     private static final int BATCH_SIZE = 512;
+    private static final int MAX_QUEUED_COUNT_PER_CALL = 16_384;
     private static final int CONCURRENT_COPY_COUNT = 4;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -50,16 +51,16 @@ final class Repairer {
     private final Map<Address, OwnerQueue> queues = new TreeMap<>();
     private final Map<BlobId, Set<Address>> surplusConfirmations = new HashMap<>();
     private final Supplier<Placement> currentPlacement;
+    private final List<BlobId> unqueuedBlobs;
 
     Repairer(Messenger messenger, BlobStore store, Supplier<Placement> currentPlacement) {
         this.messenger = messenger;
         this.store = store;
         this.currentPlacement = currentPlacement;
         this.placement = currentPlacement.get();
-        List<BlobId> blobs = store.getBlobs();
+        this.unqueuedBlobs = store.getBlobs();
         // The holders of a blob take different orders, so that they seldom both send it.
-        Collections.shuffle(blobs, messenger.getEnvironment().getRandom());
-        blobs.forEach(this::addBlob);
+        Collections.shuffle(unqueuedBlobs, messenger.getEnvironment().getRandom());
     }
 
     /** Returns whether the view has changed, after which this repairer does nothing. */
@@ -68,7 +69,8 @@ final class Repairer {
     }
 
     int getUnverifiedCount() {
-        return queues.values().stream().mapToInt(queue -> queue.blobs.size()).sum();
+        return unqueuedBlobs.size()
+                + queues.values().stream().mapToInt(queue -> queue.blobs.size()).sum();
     }
 
     void addBlob(BlobId blob) {
@@ -81,6 +83,10 @@ final class Repairer {
 
     /** Resumes the work for each owner. It continues by itself until it is done or something fails. */
     void verifyOwners() {
+        // Queueing a large store at once would stall the writes on all log nodes at the same moment.
+        for (int count = 0; count < MAX_QUEUED_COUNT_PER_CALL && !unqueuedBlobs.isEmpty(); count++) {
+            addBlob(unqueuedBlobs.removeLast());
+        }
         queues.forEach(this::verifyBatch);
     }
 

@@ -171,7 +171,7 @@ final class RestartGate {
                     .mapToInt(ProbeResponse::term)
                     .reduce(storage.getMetadata().term(), Math::max);
             storage.saveTerm(term, member);
-            onAdmission.accept(this, member);
+            storage.runWhenIdle(() -> onAdmission.accept(this, member));
         } else if (highest.isBelow(floor)) {
             floor = highest;
         }

@@ -1,0 +1,88 @@
+package dev.lockstep.sequencer.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.LogMember;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.protocol.CatalogChange;
+import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Frame;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Header;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Metadata;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
+import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.RecordCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RaftFileFormatTest {
+    private final byte[] file = RaftFileFormat.encodeFile(createFrames());
+
+    /** The codecs are derived from the records, so changing one of them changes the format. */
+    @Test
+    void changesItsBytesOnlyTogetherWithItsVersion() {
+        assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(file))
+                .isEqualTo("1:97574d7c");
+    }
+
+    @Test
+    void readsAnIntactPrefixWhicheverByteIsCorrupt() {
+        for (int index = 0; index < file.length; index++) {
+            byte[] corrupt = file.clone();
+            corrupt[index] ^= 0x10;
+
+            byte[] prefix = RaftFileFormat.encodeFrames(RaftFileFormat.decodeFile(corrupt));
+
+            assertThat(prefix).hasSizeLessThanOrEqualTo(index).isEqualTo(Arrays.copyOf(file, prefix.length));
+        }
+    }
+
+    @Test
+    void refusesAnotherVersion() {
+        byte[] newer = RaftFileFormat.encodeFrames(List.of(new Header(RaftFileFormat.VERSION + 1)));
+
+        assertThatThrownBy(() -> RaftFileFormat.decodeFile(newer)).hasMessageContaining("is not supported");
+    }
+
+    /** Returns every kind of frame, with every kind of command and of snapshot part. */
+    private static List<Frame> createFrames() {
+        Address address = new Address("host", 1);
+        BlobId blob = new BlobId(2, 3);
+        InputEntry input = new InputEntry("producer", 1, 4, 0, List.of(new BlobSlice(blob, 5, 6)));
+        List<Submission> submissions = List.of(new Submission(7, 1, 1, 0, List.of(input, input)));
+        List<Command> commands = List.of(
+                new Command.UpdateLogView(
+                        new LogView(1, 3, List.of(new LogMember(address, "zone", "machine", 8, LogMember.State.DOWN)))),
+                new Command.UpdateWorkerState(0, new byte[] {9}, 10, List.of(blob), List.of(new BlobId(11, 12))),
+                new Command.CommitTimestamp(
+                        13, submissions, new CatalogChange(14, 0, new byte[] {15}, true), true, 16));
+        SequencerState state = new SequencerState();
+        List<Frame> frames = new ArrayList<>();
+        frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false));
+        for (Command command : commands) {
+            state.applyCommand(Command.CODEC.encode(command));
+            frames.add(new Entry(frames.size(), 17, Command.CODEC.encode(command)));
+        }
+        frames.add(new Truncation(18));
+        // The page of compressed records is left out, because its bytes depend on the compression library.
+        List<byte[]> chunks = new ArrayList<>(state.takeSnapshot());
+        chunks.set(
+                2,
+                RecordCodec.of(TimestampRecord.class)
+                        .encode(state.readRecords(0, 1).getFirst()));
+        frames.add(new Snapshot(new LogPosition(17, 3), chunks));
+        return frames;
+    }
+}
