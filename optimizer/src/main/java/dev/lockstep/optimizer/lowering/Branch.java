@@ -108,7 +108,7 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
     Branch narrow(List<Expression> requiredKeys, boolean sumsEarly) {
         ChainRequest.Needs needs = collectNeeds(requiredKeys, sumsEarly);
         boolean hashed = requests.stream().allMatch(ChainRequest::isAggregation)
-                && needs.keys().stream().noneMatch(Cardinality::isHigh)
+                
                 && !requiredKeys.isEmpty()
                 && !stream.isColocated(requiredKeys);
         return new Branch(

@@ -142,10 +142,16 @@ final class ChainTree {
             source = findFinerSums(keys, measures, partialSums).orElse(source);
         }
         RowStream partial = source.combine(
-                keys, measures, !source.isColocated(keys) && keys.stream().noneMatch(Cardinality::isHigh));
+                keys, measures, !source.isColocated(keys));
         offerForRollUp(unfiltered, partial, partialSums);
-        AggregateLowering aggregate = new AggregateLowering(partial.colocate(keys));
+        AggregateLowering aggregate = new AggregateLowering(partial.isColocated(keys) ? partial : partial.exchange(choosePartitionKeys(keys)));
         branch.requests().forEach(request -> results.put(request.target(), aggregate.finish(request)));
+    }
+
+    /** An identifier that only codes follow spreads the groups by itself, and a lookup by it then reads one shard. */
+    private static List<Expression> choosePartitionKeys(List<Expression> keys) {
+        List<Expression> wideKeys = keys.stream().filter(Cardinality::isHigh).toList();
+        return wideKeys.size() == 1 && wideKeys.getFirst().equals(keys.getFirst()) ? wideKeys : keys;
     }
 
     private static boolean keepsAllRows(Branch unfiltered, RowStream filtered) {
@@ -156,7 +162,7 @@ final class ChainTree {
     private void offerForRollUp(Branch unfiltered, RowStream partial, List<RowStream> partialSums) {
         if (rules.contains(Rule.ROLL_UP)
                 && partial.node().operator() instanceof Operator.Combine combine
-                && combine.hashed()
+                && combine.keys().stream().noneMatch(Cardinality::isHigh) && combine.hashed()
                 && keepsAllRows(unfiltered, unfiltered.applyPredicates().stream())) {
             partialSums.add(partial);
         }

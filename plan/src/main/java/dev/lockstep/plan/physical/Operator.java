@@ -49,8 +49,8 @@ public sealed interface Operator {
      * measures. The operator may add up rows with equal keys and drop rows whose weight and measures are all 0. It
      * always does so for adjacent rows, which turns the retraction and insertion of an update into at most one row.
      *
-     * @param hashed whether equal keys are expected to be frequent, so that summing all of a timestamp's rows in a hash
-     *     table is worthwhile; the runtime may overrule this hint
+     * @param hashed whether an exchange follows, so that summing all of a timestamp's rows in a hash table saves
+     *     traffic and absorbs hot keys; the runtime stops while that merges few rows
      */
     record Combine(List<Expression> keys, List<Measure> measures, boolean hashed) implements Operator {}
 
