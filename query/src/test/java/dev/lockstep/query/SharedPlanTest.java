@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.LocalEngine;
+import dev.lockstep.dataflow.ShardConfiguration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -79,7 +81,8 @@ final class SharedPlanTest {
     private static final Source SPONSORS = new Source(
             " JOIN owners s ON s.owner_id = o.sponsor_id", List.of("s.tier"), List.of(), List.of("s.score > o.score"));
 
-    private final EmbeddedBackend backend = new EmbeddedBackend(3);
+    private final EmbeddedBackend backend =
+            new EmbeddedBackend(new LocalEngine(ShardConfiguration.of(0, 3).withBackfillRowsPerStep(2), false), 1);
     private final SqlSession session = backend.openSession();
     private final List<String> queries = new ArrayList<>();
 
@@ -185,7 +188,7 @@ final class SharedPlanTest {
         String columns = IntStream.range(0, keys.size())
                 .mapToObj(index -> keys.get(index) + " AS k" + index)
                 .collect(Collectors.joining(", "));
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(9)) {
             case 0 -> "SELECT %s, %s AS x FROM %s".formatted(columns, summand, from);
             case 1 -> "SELECT %s, %s AS x FROM %s ORDER BY x, %s LIMIT 3".formatted(columns, summand, from, keyList);
             case 2 -> "SELECT count(*), sum(%s) FROM %s".formatted(summand, from);
@@ -193,6 +196,9 @@ final class SharedPlanTest {
             case 4 ->
                 "SELECT %s, sum(%s) AS x FROM %s GROUP BY %s HAVING count(*) > 1 ORDER BY x, %s LIMIT 2"
                         .formatted(columns, summand, from, keyList, keyList);
+            case 5 ->
+                "SELECT g.*, t.tier FROM (SELECT c.owner_id, c.kind, sum(%s) FROM %s GROUP BY 1, 2) g LEFT JOIN owners t USING (owner_id)"
+                        .formatted(summand, from);
             default ->
                 "SELECT %s, sum(%s), count(%s) FROM %s GROUP BY %s"
                         .formatted(columns, summand, random.nextBoolean() ? "*" : summand, from, keyList);

@@ -2,10 +2,12 @@ package dev.lockstep.dataflow.graph;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.operator.AggregateOperator;
+import dev.lockstep.dataflow.operator.GroupSource;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** An aggregate of the active plan as the source of a backfill, which then need not read the aggregate's input. */
 final class AggregateSource extends BackfillSource {
@@ -13,9 +15,22 @@ final class AggregateSource extends BackfillSource {
     private final Gate gate;
 
     /** Stands for the aggregate in the backfill's graph. Input 0 is the aggregate's output, and input 1 the scan. */
-    private final class Gate extends StreamOperator {
+    private final class Gate extends StreamOperator implements GroupSource {
         Gate(OperatorContext context) {
             super(context);
+        }
+
+        @Override
+        public AggregateOperator getAggregate() {
+            return aggregate;
+        }
+
+        @Override
+        public boolean isEmitted(int row) {
+            RowTable table = aggregate.getTable();
+            long[] key = new long[table.getLayout().keyWidth()];
+            Arrays.setAll(key, column -> table.get(row, column));
+            return table.getPosition(key) < getCursor();
         }
 
         @Override

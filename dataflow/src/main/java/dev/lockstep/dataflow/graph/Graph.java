@@ -75,7 +75,10 @@ public final class Graph {
             getOperator(inputs.get(index)).getConsumers().add(new StreamOperator.Edge(operator, index));
         }
         if (operator instanceof LookupJoin join) {
-            join.connectInputs(inputs.stream().map(this::getOperator).toList());
+            PhysicalNode left = plan.getInput(node, 0);
+            int leftSourceId =
+                    left.operator() instanceof Operator.Combine ? left.inputs().getFirst() : left.id();
+            join.connectInputs(inputs.stream().map(this::getOperator).toList(), getOperator(leftSourceId));
         }
         if (probesTable(node)) {
             Operator.Scan scan = (Operator.Scan) plan.getInput(node, 1).operator();

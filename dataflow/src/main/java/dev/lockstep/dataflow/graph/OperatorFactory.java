@@ -72,9 +72,9 @@ public final class OperatorFactory {
     private StreamOperator createJoin(PhysicalPlan plan, OperatorContext context, Operator.Join join) {
         return switch (join.rightAccess()) {
             case MULTIMAP -> new MultimapJoin(context, join);
-            case UNIQUE -> new LookupJoin(context, join, null, null);
-            case TABLE -> new LookupJoin(context, join, null, findScannedRows(plan, context.getInput(1)));
-            case EXTENSION -> new LookupJoin(context, join, findScannedRows(plan, context.getInput(0)), null);
+            case UNIQUE -> new LookupJoin(plan, context, join, null, null);
+            case TABLE -> new LookupJoin(plan, context, join, null, findScannedRows(plan, context.getInput(1)));
+            case EXTENSION -> new LookupJoin(plan, context, join, findScannedRows(plan, context.getInput(0)), null);
         };
     }
 

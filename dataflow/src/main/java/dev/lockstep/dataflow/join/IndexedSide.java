@@ -24,14 +24,10 @@ record IndexedSide(Arrangement rows, Scratch scratch) implements StoredSide {
         int[] firstRows = scratch.allocateIndexes();
         table.findGroups(Batches.projectColumns(probes, probeKeys).getColumns(), probeCount, firstRows);
         PairBuffer pairs = new PairBuffer(rows::readRows, consumer, scratch);
-        for (int from = 0, to = 0; from < probeCount; from = to) {
-            while (to < probeCount && firstRows[to] == firstRows[from]) {
-                to++;
-            }
-            for (int row = firstRows[from]; row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
-                pairs.addPairs(row, from, to);
-            }
-        }
+        PairBuffer.forEachRun(
+                firstRows,
+                probeCount,
+                (from, to) -> rows.forEachInGroup(firstRows[from], row -> pairs.addPairs(row, from, to)));
         pairs.flush();
     }
 }

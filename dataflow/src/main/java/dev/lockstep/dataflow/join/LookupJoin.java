@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
-import dev.lockstep.dataflow.operator.CombineOperator;
 import dev.lockstep.dataflow.runtime.AppendedRows;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -15,6 +14,7 @@ import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
 import java.util.BitSet;
 import java.util.List;
@@ -49,6 +49,7 @@ public final class LookupJoin extends JoinOperator {
      * @param rightTable the base table that the join probes, or null if {@link #connectInputs} supplies an index
      */
     public LookupJoin(
+            PhysicalPlan plan,
             OperatorContext context,
             Operator.Join join,
             @Nullable StoredRows leftTable,
@@ -57,9 +58,10 @@ public final class LookupJoin extends JoinOperator {
         StreamShape shape = context.getInputShape(0);
         this.left = leftTable != null
                 ? new TableSide(leftTable.table(), leftTable.columns(), scratch)
-                : createLeftSide(join, shape);
-        this.leftDelta =
-                leftTable != null || shape.uniqueKey() == null ? null : context.createAccumulator(leftCount, 0);
+                : createLeftSide(plan, join, shape);
+        this.leftDelta = left instanceof DerivedSide || shape.uniqueKey() == null
+                ? null
+                : context.createAccumulator(leftCount, 0);
         this.right = rightTable;
         BitSet residualColumns = Expressions.getReferencedColumns(join.residual());
         this.neededRightColumns = IntStream.range(0, rightCount)
@@ -68,20 +70,27 @@ public final class LookupJoin extends JoinOperator {
                 .toArray();
     }
 
-    private StoredSide createLeftSide(Operator.Join join, StreamShape shape) {
+    private StoredSide createLeftSide(PhysicalPlan plan, Operator.Join join, StreamShape shape) {
         StoredSide thresholdSide = ThresholdSide.tryCreate(context, join);
         if (thresholdSide != null) {
             return thresholdSide;
+        }
+        if (AggregateSide.isApplicable(plan, context.getInput(0), join.leftKeys())) {
+            return new AggregateSide(scratch);
         }
         return shape.uniqueKey() == null
                 ? new AppendedSide(new AppendedRows(context, "left", shape, leftKeys), scratch)
                 : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
     }
 
-    /** Binds the join to the operators that feed it, which change when a backfill ends. */
-    public void connectInputs(List<StreamOperator> inputs) {
-        if (left instanceof TableSide table && inputs.getFirst() instanceof CombineOperator combine) {
-            table.setRowMapper(combine::evaluateRows);
+    /**
+     * Binds the join to the operators that feed it, which change when a backfill ends.
+     *
+     * @param leftSource the left input's own input if it is a combine, otherwise the left input
+     */
+    public void connectInputs(List<StreamOperator> inputs, StreamOperator leftSource) {
+        if (left instanceof DerivedSide derived) {
+            derived.connect(inputs.getFirst(), leftSource);
         }
         if (inputs.getLast() instanceof IndexOperator index) {
             right = new StoredRows(index.getRows().getTable(), index.getRows().listTableColumns());

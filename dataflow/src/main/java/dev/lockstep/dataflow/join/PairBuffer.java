@@ -18,6 +18,11 @@ final class PairBuffer {
         Batch readRows(int[] rowIds, int count);
     }
 
+    /** Receives the probes from {@code fromProbe} up to {@code toProbe}. */
+    interface RunConsumer {
+        void acceptRun(int fromProbe, int toProbe);
+    }
+
     PairBuffer(RowReader reader, StoredSide.PairConsumer consumer, Scratch scratch) {
         this.reader = reader;
         this.consumer = consumer;
@@ -33,6 +38,16 @@ final class PairBuffer {
         rows.forEachInGroup(firstRow, row -> chunks.addPairs(row, 0, 1));
         chunks.flush();
         scratch.release(mark);
+    }
+
+    /** Visits each run of consecutive probes that found the same first row. */
+    static void forEachRun(int[] firstRows, int probeCount, RunConsumer consumer) {
+        for (int from = 0, to = 0; from < probeCount; from = to) {
+            while (to < probeCount && firstRows[to] == firstRows[from]) {
+                to++;
+            }
+            consumer.acceptRun(from, to);
+        }
     }
 
     /** Pairs a stored row with the probes from {@code fromProbe} up to {@code toProbe}, all in one chunk. */

@@ -4,15 +4,12 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.state.RowTable;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
-/** The left side of a join that stores nothing, because its rows are a function of a base table's rows with the join key. */
-final class TableSide implements StoredSide {
+/** The left side of a join on a base table's primary key. It stores nothing, and reads the table. */
+final class TableSide extends DerivedSide {
     private final RowTable table;
     private final int[] tableColumns;
     private final Scratch scratch;
-    private UnaryOperator<Batch> rowMapper = UnaryOperator.identity();
 
     /** The left input scans the stored columns {@code tableColumns}. */
     TableSide(RowTable table, int[] tableColumns, Scratch scratch) {
@@ -20,14 +17,6 @@ final class TableSide implements StoredSide {
         this.tableColumns = tableColumns;
         this.scratch = scratch;
     }
-
-    /** Sets the function that turns each scanned row into a left row. */
-    void setRowMapper(UnaryOperator<Batch> newRowMapper) {
-        rowMapper = newRowMapper;
-    }
-
-    @Override
-    public void addRows(Batch delta, long @Nullable [] counters) {}
 
     @Override
     public void forEachPair(Batch probes, int[] keyColumns, PairConsumer consumer) {
@@ -45,8 +34,7 @@ final class TableSide implements StoredSide {
         if (count > 0) {
             Batch storedRows = scratch.allocateBatch(table.getLayout().getWidth());
             table.readRows(rowIds, count, storedRows);
-            consumer.acceptPairs(
-                    rowMapper.apply(Batches.projectColumns(storedRows, tableColumns)), rowIds, probeIndexes);
+            consumer.acceptPairs(toLeftRows(Batches.projectColumns(storedRows, tableColumns)), rowIds, probeIndexes);
         }
     }
 }

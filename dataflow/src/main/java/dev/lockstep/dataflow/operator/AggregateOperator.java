@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * keys, the weight and the measures; the output row has the measures' finished sums instead. The timestamp's input is
  * summed on the heap first, so a hot group costs one probe of the state.
  */
-public final class AggregateOperator extends StreamOperator {
+public final class AggregateOperator extends StreamOperator implements GroupSource {
     private static final int MAX_GROUPS_PER_CHUNK = Scratch.CHUNK_ROWS / 2;
 
     private final int keyCount;
@@ -44,6 +44,16 @@ public final class AggregateOperator extends StreamOperator {
 
     public RowTable getTable() {
         return table;
+    }
+
+    @Override
+    public AggregateOperator getAggregate() {
+        return this;
+    }
+
+    @Override
+    public boolean isEmitted(int row) {
+        return true;
     }
 
     /** Makes the state readable at earlier timestamps, for a sink that does not store its rows. */

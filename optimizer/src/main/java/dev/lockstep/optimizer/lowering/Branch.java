@@ -5,7 +5,6 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
@@ -108,7 +107,6 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
     Branch narrow(List<Expression> requiredKeys, boolean sumsEarly) {
         ChainRequest.Needs needs = collectNeeds(requiredKeys, sumsEarly);
         boolean hashed = requests.stream().allMatch(ChainRequest::isAggregation)
-                
                 && !requiredKeys.isEmpty()
                 && !stream.isColocated(requiredKeys);
         return new Branch(

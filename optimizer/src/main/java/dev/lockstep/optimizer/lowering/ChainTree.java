@@ -141,10 +141,10 @@ final class ChainTree {
         if (keepsAllRows(unfiltered, source) && !source.isColocated(keys)) {
             source = findFinerSums(keys, measures, partialSums).orElse(source);
         }
-        RowStream partial = source.combine(
-                keys, measures, !source.isColocated(keys));
+        RowStream partial = source.combine(keys, measures, !source.isColocated(keys));
         offerForRollUp(unfiltered, partial, partialSums);
-        AggregateLowering aggregate = new AggregateLowering(partial.isColocated(keys) ? partial : partial.exchange(choosePartitionKeys(keys)));
+        AggregateLowering aggregate = new AggregateLowering(
+                partial.isColocated(keys) ? partial : partial.exchange(choosePartitionKeys(keys)));
         branch.requests().forEach(request -> results.put(request.target(), aggregate.finish(request)));
     }
 
@@ -162,7 +162,8 @@ final class ChainTree {
     private void offerForRollUp(Branch unfiltered, RowStream partial, List<RowStream> partialSums) {
         if (rules.contains(Rule.ROLL_UP)
                 && partial.node().operator() instanceof Operator.Combine combine
-                && combine.keys().stream().noneMatch(Cardinality::isHigh) && combine.hashed()
+                && combine.keys().stream().noneMatch(Cardinality::isHigh)
+                && combine.hashed()
                 && keepsAllRows(unfiltered, unfiltered.applyPredicates().stream())) {
             partialSums.add(partial);
         }

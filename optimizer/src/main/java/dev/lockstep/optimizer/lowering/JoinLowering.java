@@ -71,7 +71,9 @@ final class JoinLowering {
     }
 
     private static RowStream dropNullKeys(Branch branch, JoinStep step) {
-        if (step.kind() == JoinKind.LEFT || step.kind() == JoinKind.ANTI) {
+        boolean probesInPlace =
+                step.access() == Operator.RightAccess.TABLE && branch.stream().isColocated(step.getLeftKeys());
+        if (step.kind() == JoinKind.LEFT || step.kind() == JoinKind.ANTI || probesInPlace) {
             return branch.stream();
         }
         JoinChain chain = branch.requests().getFirst().getChain();
