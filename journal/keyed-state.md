@@ -69,3 +69,9 @@ Lookups alone, in a table of 4M rows, by key width; two runs side by side.
 A temporal filter first kept each waiting row in a table with two indexes. Rows that wait less than an hour are now one
 encoded value for each timestamp at which they cross. At scale 0.1 the operator went from 379 to 108 ns a row and from
 132 to 8 MB, and checkpoints no longer rewrite all of it.
+
+## Interned values
+
+The value pool first kept one byte array per value. With 8M customer names a full collection took 238 to 291 ms; with the
+short values of each 16,384 packed into one array it takes 42 to 46 ms, and a value takes 76 bytes of heap instead of 86.
+The first 65,536 values of a pool stay separate, because reading a packed value copies it.

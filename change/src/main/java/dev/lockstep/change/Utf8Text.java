@@ -20,7 +20,7 @@ final class Utf8Text {
             return nonZeroByteCount == TextWords.getByteLength(word, pool) ? nonZeroByteCount : -1;
         }
         boolean isCanonical = Words.isHandle(word)
-                ? pool.getBytes(word).length > TextWords.MAX_INLINE_BYTES
+                ? pool.getByteCount(word) > TextWords.MAX_INLINE_BYTES
                 : word >>> (TextWords.MAX_INLINE_BYTES * Byte.SIZE) == 0;
         return isCanonical ? countCharacters(TextWords.toUtf8(word, pool)) : -1;
     }

@@ -111,7 +111,7 @@ public final class ValueChecker {
     }
 
     private void checkOtherType(long word, ValuePool pool) {
-        if (Words.isHandle(word) && pool.getBytes(word).length > MAX_NUMERIC_BYTES) {
+        if (Words.isHandle(word) && pool.getByteCount(word) > MAX_NUMERIC_BYTES) {
             throw createError(ErrorCode.NUMERIC_OUT_OF_RANGE, "...", "has over " + MAX_NUMERIC_DIGITS + " digits");
         }
         if (type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ) {

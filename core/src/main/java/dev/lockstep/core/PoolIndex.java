@@ -1,7 +1,5 @@
 package dev.lockstep.core;
 
-import java.util.Arrays;
-
 /**
  * One partition of a {@link ValuePool}'s hash index, with linear probing. A slot is the top 32 bits of a hash and an
  * entry's index plus 1, or 0 if empty.
@@ -21,12 +19,9 @@ final class PoolIndex {
     int find(long hash, byte[] bytes, int offset, int length, ValuePool pool) {
         int mask = slots.length - 1;
         for (int index = getHomeIndex(hash); slots[index] != 0; index = (index + 1) & mask) {
-            if ((slots[index] ^ hash) >>> Integer.SIZE == 0) {
-                int entry = (int) slots[index] - 1;
-                byte[] content = pool.getBytes(entry);
-                if (Arrays.equals(content, 0, content.length, bytes, offset, offset + length)) {
-                    return entry;
-                }
+            int entry = (int) slots[index] - 1;
+            if ((slots[index] ^ hash) >>> Integer.SIZE == 0 && pool.hasBytes(entry, bytes, offset, length)) {
+                return entry;
             }
         }
         return -1;

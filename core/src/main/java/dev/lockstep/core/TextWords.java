@@ -51,7 +51,7 @@ public final class TextWords {
     }
 
     public static int getByteLength(long word, ValuePool pool) {
-        return Words.isHandle(word) ? pool.getBytes(word).length : getInlineLength(word);
+        return Words.isHandle(word) ? pool.getByteCount(word) : getInlineLength(word);
     }
 
     public static int compare(long left, long right, ValuePool pool) {

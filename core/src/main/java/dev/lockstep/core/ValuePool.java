@@ -11,17 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValuePool {
     private static final int INITIAL_CAPACITY = 16;
-    private static final int PAGE_SHIFT = 14;
-    private static final int PAGE_CAPACITY = 1 << PAGE_SHIFT;
     private static final int PARTITION_BITS = 6;
-    private static final int ENTRY_OVERHEAD_BYTES = 48;
-    private static final byte[] FREE = new byte[0];
+    private static final int ENTRY_OVERHEAD_BYTES = 40;
+
+    /** The first values are likely to be the most used, so they are kept where reading them needs no copy. */
+    private static final int UNPACKED_PAGE_COUNT = 4;
 
     /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
-    private byte[][][] contentPages = {new byte[INITIAL_CAPACITY][]};
-
-    /** Each entry's hash, followed by its reference count. */
-    private long[][] statePages = {new long[2 * INITIAL_CAPACITY]};
+    private PoolPage[] pages = {new PoolPage(false)};
 
     private final @Nullable PoolIndex[] partitions = new PoolIndex[1 << PARTITION_BITS];
     private final IntStack freeEntries = new IntStack();
@@ -40,7 +37,7 @@ public final class ValuePool {
         PoolIndex partition = getPartition(hash);
         int entry = partition.find(hash, bytes, offset, length, this);
         if (entry < 0) {
-            entry = addEntry(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+            entry = addEntry(hash, bytes, offset, length);
             partition.add(hash, entry);
         }
         return Words.FIRST_HANDLE + entry;
@@ -48,12 +45,17 @@ public final class ValuePool {
 
     /** Returns a handle's bytes, which the caller must not modify. */
     public byte[] getBytes(long handle) {
-        return contentPages[getPage(handle)][getOffset(handle)];
+        return getPage(handle).getBytes(getIndex(handle));
+    }
+
+    /** Returns the length of a handle's bytes. */
+    public int getByteCount(long handle) {
+        return getPage(handle).getByteCount(getIndex(handle));
     }
 
     /** Returns a pool-independent input for {@link Hashing#combine}: the word itself, or a handle's content hash. */
     public long hash(long word) {
-        return Words.isHandle(word) ? statePages[getPage(word)][2 * getOffset(word)] : word;
+        return Words.isHandle(word) ? getPage(word).getHash(getIndex(word)) : word;
     }
 
     /** Returns this pool's word for a word of sourcePool. */
@@ -64,14 +66,14 @@ public final class ValuePool {
     /** Adds a reference if word is a handle. */
     public void retain(long word) {
         if (Words.isHandle(word)) {
-            statePages[getPage(word)][2 * getOffset(word) + 1]++;
+            getPage(word).addReferences(getIndex(word), 1);
         }
     }
 
     /** Removes a reference if word is a handle. */
     public void release(long word) {
         if (Words.isHandle(word)) {
-            long referenceCount = --statePages[getPage(word)][2 * getOffset(word) + 1];
+            long referenceCount = getPage(word).addReferences(getIndex(word), -1);
             if (referenceCount == 0) {
                 sweepCandidates.push((int) word);
             } else if (referenceCount < 0) {
@@ -84,7 +86,7 @@ public final class ValuePool {
     public void sweep() {
         while (!sweepCandidates.isEmpty()) {
             int entry = sweepCandidates.pop();
-            if (statePages[getPage(entry)][2 * getOffset(entry) + 1] == 0 && getBytes(entry) != FREE) {
+            if (getPage(entry).isUnreferenced(getIndex(entry))) {
                 removeEntry(entry);
             }
         }
@@ -98,6 +100,10 @@ public final class ValuePool {
         return contentBytes + (long) entryCount * ENTRY_OVERHEAD_BYTES;
     }
 
+    boolean hasBytes(int entry, byte[] bytes, int offset, int length) {
+        return getPage(entry).hasBytes(getIndex(entry), bytes, offset, length);
+    }
+
     private PoolIndex getPartition(long hash) {
         int index = (int) (hash >>> (Long.SIZE - PARTITION_BITS));
         PoolIndex partition = partitions[index];
@@ -109,41 +115,35 @@ public final class ValuePool {
         return partition;
     }
 
-    private int addEntry(byte[] content, long hash) {
+    private int addEntry(long hash, byte[] bytes, int offset, int length) {
         int entry = freeEntries.isEmpty() ? entryLimit++ : freeEntries.pop();
-        int page = getPage(entry);
-        if (page == contentPages.length) {
-            contentPages = Arrays.copyOf(contentPages, page + 1);
-            statePages = Arrays.copyOf(statePages, page + 1);
-            contentPages[page] = new byte[PAGE_CAPACITY][];
-            statePages[page] = new long[2 * PAGE_CAPACITY];
-        } else if (getOffset(entry) == contentPages[page].length) {
-            contentPages[page] = Arrays.copyOf(contentPages[page], 2 * contentPages[page].length);
-            statePages[page] = Arrays.copyOf(statePages[page], 2 * statePages[page].length);
+        int pageIndex = entry >>> PoolPage.INDEX_BITS;
+        if (pageIndex == pages.length) {
+            pages = Arrays.copyOf(pages, pageIndex + 1);
+            pages[pageIndex] = new PoolPage(pageIndex >= UNPACKED_PAGE_COUNT);
         }
-        contentPages[page][getOffset(entry)] = content;
-        statePages[page][2 * getOffset(entry)] = hash;
+        pages[pageIndex].store(getIndex(entry), hash, bytes, offset, length);
         entryCount++;
-        contentBytes += content.length;
+        contentBytes += length;
         sweepCandidates.push(entry);
         return entry;
     }
 
     private void removeEntry(int entry) {
-        long hash = hash(Words.FIRST_HANDLE + entry);
+        long hash = getPage(entry).getHash(getIndex(entry));
         getPartition(hash).remove(hash, entry);
         entryCount--;
-        contentBytes -= getBytes(entry).length;
-        contentPages[getPage(entry)][getOffset(entry)] = FREE;
+        contentBytes -= getByteCount(entry);
+        getPage(entry).free(getIndex(entry));
         freeEntries.push(entry);
     }
 
-    private static int getPage(long handleOrEntry) {
-        return (int) handleOrEntry >>> PAGE_SHIFT;
+    private PoolPage getPage(long handleOrEntry) {
+        return pages[(int) handleOrEntry >>> PoolPage.INDEX_BITS];
     }
 
-    private static int getOffset(long handleOrEntry) {
-        return (int) handleOrEntry & (PAGE_CAPACITY - 1);
+    private static int getIndex(long handleOrEntry) {
+        return (int) handleOrEntry & (PoolPage.CAPACITY - 1);
     }
 
     private static final class IntStack {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class ValuePoolTest {
@@ -38,5 +40,32 @@ final class ValuePoolTest {
         TextWords.fromString("shifts the handles", second);
         assertThat(first.hash(TextWords.fromString("counterparty", first)))
                 .isEqualTo(second.hash(TextWords.fromString("counterparty", second)));
+    }
+
+    @Test
+    void keepsPackedValuesIntactWhileOthersAreFreedAndReplaced() {
+        ValuePool largePool = new ValuePool();
+        Random lengths = new Random(1);
+        String[] texts = new String[100_000];
+        long[] handles = new long[texts.length];
+        for (int round = 0; round < 8; round++) {
+            for (int index = 0; index < texts.length; index += 1 + round % 3) {
+                largePool.release(handles[index]);
+                texts[index] = "value " + round + "/" + index + "x".repeat(lengths.nextInt(150));
+                handles[index] = TextWords.fromString(texts[index], largePool);
+                largePool.retain(handles[index]);
+            }
+            largePool.sweep();
+        }
+
+        assertThat(largePool.getValueCount()).isEqualTo(texts.length);
+        assertThat(LongStream.of(handles)
+                        .mapToObj(handle -> TextWords.toString(handle, largePool))
+                        .toArray())
+                .isEqualTo(texts);
+        assertThat(Stream.of(texts)
+                        .mapToLong(text -> TextWords.fromString(text, largePool))
+                        .toArray())
+                .isEqualTo(handles);
     }
 }

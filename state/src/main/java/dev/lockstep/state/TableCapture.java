@@ -155,7 +155,7 @@ public final class TableCapture implements RowCapture {
             if (Words.isHandle(word)) {
                 pool.retain(word);
                 handles.add(word);
-                handleBytes += pool.getBytes(word).length;
+                handleBytes += pool.getByteCount(word);
             }
         }
 

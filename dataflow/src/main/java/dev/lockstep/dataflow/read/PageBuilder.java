@@ -74,7 +74,7 @@ final class PageBuilder implements AutoCloseable {
         for (int index = 0; index < columns.length; index++) {
             long word = rows.getWord(columns[index], row);
             output.getColumn(index)[target] = word;
-            sizeBytes += Words.isHandle(word) ? pool.getBytes(word).length : Long.BYTES;
+            sizeBytes += Words.isHandle(word) ? pool.getByteCount(word) : Long.BYTES;
         }
     }
 }
