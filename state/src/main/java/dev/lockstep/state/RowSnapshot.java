@@ -54,12 +54,7 @@ public final class RowSnapshot {
     public static void lookUp(StateStore store, RowTable table, long timestamp, long[] prefix, Batch result) {
         RowSnapshot snapshot = new RowSnapshot(store, table, timestamp);
         IntSet candidates = snapshot.findCandidates(prefix);
-        long rowMask = candidates.intStream().mapToLong(row -> 1L << row).reduce(0, (mask, bit) -> mask | bit);
-        snapshot.undoLog.visitRowEntriesAfter(timestamp, rowMask, entry -> {
-            if (candidates.contains(UndoLog.getRow(entry))) {
-                snapshot.indexEntry(entry);
-            }
-        });
+        snapshot.undoLog.visitRowEntriesAfter(timestamp, candidates, snapshot::indexEntry);
         snapshot.appendRows(
                 candidates.toIntArray(), row -> Arrays.equals(row, 0, prefix.length, prefix, 0, prefix.length), result);
     }

@@ -5,6 +5,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,14 +163,20 @@ final class UndoLog {
         return Long.MAX_VALUE;
     }
 
-    /** Visits the entries after {@code timestamp} of the rows whose bit {@code row % 64} is set in {@code rowMask}. */
-    void visitRowEntriesAfter(long timestamp, long rowMask, EntryVisitor visitor) {
+    /** Visits the entries after {@code timestamp} of {@code rows}. A bit filter rejects most other entries cheaply. */
+    void visitRowEntriesAfter(long timestamp, IntSet rows, EntryVisitor visitor) {
+        long[] filter = new long[Integer.highestOneBit(rows.size() | 1)];
+        int wordMask = filter.length - 1;
+        rows.forEach((int row) -> filter[(row / Long.SIZE) & wordMask] |= 1L << row);
         for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
             long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
             for (long entry = block.findStepAfter(timestamp);
                     entry < endAddress;
                     entry += getWordCount(entry) * Long.BYTES) {
-                if ((rowMask >>> getRow(entry) & 1) != 0 && getCode(entry) != STEP) {
+                int row = getRow(entry);
+                if ((filter[(row / Long.SIZE) & wordMask] >>> row & 1) != 0
+                        && getCode(entry) != STEP
+                        && rows.contains(row)) {
                     visitor.visit(entry);
                 }
             }
@@ -213,11 +220,17 @@ final class UndoLog {
     }
 
     private int findBlockAfter(long timestamp) {
-        int blockIndex = blocks.size();
-        while (blockIndex > 0 && blocks.get(blockIndex - 1).lastTimestamp > timestamp) {
-            blockIndex--;
+        int lower = 0;
+        int upper = blocks.size();
+        while (lower < upper) {
+            int middle = (lower + upper) >>> 1;
+            if (blocks.get(middle).lastTimestamp > timestamp) {
+                upper = middle;
+            } else {
+                lower = middle + 1;
+            }
         }
-        return blockIndex;
+        return lower;
     }
 
     private long getWordCount(long entry) {

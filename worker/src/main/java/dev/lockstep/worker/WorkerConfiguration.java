@@ -21,6 +21,8 @@ public record WorkerConfiguration(
         long exchangeRetentionBytes,
         long historyBufferBytes,
         long checkpointBytesPerSecond) {
+    private static final long CHECKPOINT_BYTES_PER_THREAD_SECOND = 24 << 20;
+
     public WorkerConfiguration {
         checkArgument(threadCount >= 1, "threadCount=%s must be positive", threadCount);
         checkArgument(
@@ -30,7 +32,9 @@ public record WorkerConfiguration(
     /** Sizes the buffers from the JVM's maximum heap. */
     public static WorkerConfiguration createDefault(int threadCount, MemoryBudget memoryBudget) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        return new WorkerConfiguration(threadCount, false, memoryBudget, heapBytes / 4, heapBytes / 6, 64 << 20);
+        long checkpointBytesPerSecond = Math.max(2, threadCount) * CHECKPOINT_BYTES_PER_THREAD_SECOND;
+        return new WorkerConfiguration(
+                threadCount, false, memoryBudget, heapBytes / 4, heapBytes / 6, checkpointBytesPerSecond);
     }
 
     public WorkerConfiguration withSpare(boolean spare) {

@@ -66,7 +66,8 @@ public final class LocalCluster {
                 if (getProcess(node).findProcess().isEmpty()) {
                     started.put(
                             node,
-                            getProcess(node).start(launcher, settings.getNodeOptions(node), settings.getJavaOptions()));
+                            getProcess(node)
+                                    .start(launcher, settings.getNodeOptions(node), settings.getJavaOptions(node)));
                 }
             }
             for (LocalNode node : started.keySet()) {

@@ -49,9 +49,14 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         return options;
     }
 
-    String getJavaOptions() {
+    String getJavaOptions(LocalNode node) {
         int nodeCount = layout.nodes().size();
-        long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, 8192);
+        long maxHeapMebibytes = switch (node.role()) {
+            case SEQUENCER, LOG -> 1024;
+            case WORKER -> 6144;
+            case GATEWAY -> 8192;
+        };
+        long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, maxHeapMebibytes);
         int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, 1, getCoreCount());
         String options = "-Xmx%dm -XX:ActiveProcessorCount=%d".formatted(heapMebibytes, processorCount);
         boolean isCrowded = nodeCount > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());

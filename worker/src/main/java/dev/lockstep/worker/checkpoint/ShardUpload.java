@@ -6,21 +6,16 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.shard.ShardThread;
 import dev.lockstep.worker.storage.BlobAccess;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one shard's checkpoint in slices between steps, and uploads the parts at a limited rate. */
+/** Writes one shard's checkpoint in slices while its thread would be idle, and uploads the parts at a limited rate. */
 final class ShardUpload {
     private static final int MAX_UPLOADS_IN_FLIGHT = 4;
-    private static final int MIN_SLICES_PER_TASK = 2;
-    private static final int MAX_SLICES_PER_TASK = 64;
-
-    /** A task that had to wait for steps does one more slice for each such interval, to progress under overload. */
-    private static final long WAIT_NANOS_PER_SLICE = 4_000_000;
 
     private record Slices(List<byte[]> parts, @Nullable CheckpointWriter completeWriter) {}
 
@@ -95,22 +90,19 @@ final class ShardUpload {
     }
 
     private void submitTask() {
-        long submitNanos = environment.getClock().getNanos();
-        environment.whenComplete(
-                thread.runInBackground(_ -> writeSlices(submitNanos)), this::uploadParts, environment::halt);
+        thread.runSlices(this::writeSlice, this::uploadParts);
     }
 
-    private Slices writeSlices(long submitNanos) {
-        List<byte[]> parts = new ArrayList<>();
+    /** Returns nothing until a slice has completed a part or the checkpoint. */
+    private Optional<Slices> writeSlice() {
         if (writer == null) {
-            return new Slices(parts, null);
+            return Optional.of(new Slices(List.of(), null));
         }
-        long waitNanos = environment.getClock().getNanos() - submitNanos;
-        int sliceCount = Math.clamp(waitNanos / WAIT_NANOS_PER_SLICE, MIN_SLICES_PER_TASK, MAX_SLICES_PER_TASK);
-        for (int slice = 0; slice < sliceCount && !writer.isComplete(); slice++) {
-            parts.addAll(writer.writeSlice());
+        List<byte[]> parts = writer.isComplete() ? List.of() : writer.writeSlice();
+        if (writer.isComplete()) {
+            return Optional.of(new Slices(parts, writer));
         }
-        return new Slices(parts, writer.isComplete() ? writer : null);
+        return parts.isEmpty() ? Optional.empty() : Optional.of(new Slices(parts, null));
     }
 
     private void uploadParts(Slices slices) {

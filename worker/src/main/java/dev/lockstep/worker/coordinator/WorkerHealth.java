@@ -47,6 +47,7 @@ final class WorkerHealth {
     private long observedSinceMillis;
     private long lastRefreshMillis;
     private long lastArrivalMillis;
+    private long failureTimeoutMillis;
     private long minLagMillis;
     private long stepMillis;
 
@@ -73,8 +74,9 @@ final class WorkerHealth {
         responsiveWorkers.clear();
         recentWorkers.clear();
         long responsiveAgeMillis = RESPONSIVE_INTERVALS * Heartbeats.getIntervalMillis(topology);
-        for (Heartbeats.Entry entry :
-                heartbeats.retainRecent(configuration.failureTimeout().toMillis())) {
+        // Relayed heartbeats take several intervals to arrive, and more to find a path around a silent relay.
+        failureTimeoutMillis = Math.max(configuration.failureTimeout().toMillis(), 2 * responsiveAgeMillis);
+        for (Heartbeats.Entry entry : heartbeats.retainRecent(failureTimeoutMillis)) {
             recentWorkers.add(entry.status().address());
             if (entry.ageMillis() <= responsiveAgeMillis) {
                 responsiveWorkers.put(entry.status().address(), entry.status());
@@ -125,9 +127,7 @@ final class WorkerHealth {
     }
 
     boolean isDead(Address worker) {
-        return !recentWorkers.contains(worker)
-                && lastRefreshMillis - observedSinceMillis
-                        > configuration.failureTimeout().toMillis();
+        return !recentWorkers.contains(worker) && lastRefreshMillis - observedSinceMillis > failureTimeoutMillis;
     }
 
     boolean isStraggler(Address worker) {

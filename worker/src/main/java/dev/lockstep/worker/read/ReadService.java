@@ -8,12 +8,15 @@ import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.shard.ShardThread;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves reads from one replica's shards. A read for a timestamp that is about to complete waits for it. */
 public final class ReadService {
@@ -25,12 +28,15 @@ public final class ReadService {
     private static final long LOOKUP_EXPIRY_MILLIS = 500;
     private static final int LOOKUP_EXPIRY_STEP_COUNT = 3;
 
+    private record ReadKey(int shardIndex, ByteBuffer request) {}
+
     private final Clock clock;
+    private final Map<ReadKey, CompletableFuture<ReadPage>> pendingReads = new HashMap<>();
     private final List<ShardThread> threads;
     private final TreeMap<Long, CompletableFuture<Long>> awaitedTimestamps = new TreeMap<>();
     private final AtomicLong stepCount = new AtomicLong();
     private long completedTimestamp;
-    private int pendingReadCount;
+    private @Nullable CompletableFuture<GroupStatistics> statistics;
 
     public ReadService(Clock clock, List<ShardThread> threads, long startTimestamp) {
         this.clock = clock;
@@ -55,7 +61,7 @@ public final class ReadService {
         long expiryMillis = clock.getMonotonicMillis() + LOOKUP_EXPIRY_MILLIS;
         long expiryStepCount = stepCount.get() + LOOKUP_EXPIRY_STEP_COUNT;
         long startTimestamp = Math.max(completedTimestamp, read.timestamp());
-        return submitRead(read, shard -> {
+        return submitRead(read, true, shard -> {
             if (shard.getTimestamp() > startTimestamp
                     && stepCount.get() > expiryStepCount
                     && clock.getMonotonicMillis() > expiryMillis) {
@@ -67,43 +73,53 @@ public final class ReadService {
     }
 
     public CompletableFuture<ReadPage> scan(ShardRead read) {
-        return submitRead(read, shard -> readPage(shard, read));
+        return submitRead(read, false, shard -> readPage(shard, read));
     }
 
     private static ReadPage readPage(Shard shard, ShardRead read) {
         return shard.read(ReadRequest.decode(read.request()));
     }
 
-    private CompletableFuture<ReadPage> submitRead(ShardRead read, Function<Shard, ReadPage> task) {
-        if (read.timestamp() - completedTimestamp > MAX_WAIT_MILLIS) {
+    /** A repeated request shares the pending one's answer, so that resending adds no load to a busy shard. */
+    private CompletableFuture<ReadPage> submitRead(ShardRead read, boolean isUrgent, Function<Shard, ReadPage> task) {
+        ReadKey key = new ReadKey(read.shardIndex(), ByteBuffer.wrap(read.request()));
+        CompletableFuture<ReadPage> pending = pendingReads.get(key);
+        if (pending != null) {
+            return pending;
+        }
+        checkAdmission(read.timestamp());
+        ShardThread thread = threads.get(read.shardIndex() % threads.size());
+        CompletableFuture<ReadPage> result = read.timestamp() <= completedTimestamp
+                ? thread.runRead(task, isUrgent)
+                : awaitedTimestamps
+                        .computeIfAbsent(read.timestamp(), _ -> new CompletableFuture<>())
+                        .thenCompose(_ -> thread.runRead(task, isUrgent));
+        pendingReads.put(key, result);
+        return result.whenComplete((_, _) -> pendingReads.remove(key));
+    }
+
+    private void checkAdmission(long timestamp) {
+        if (timestamp - completedTimestamp > MAX_WAIT_MILLIS) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
                     "timestamp=%d is ahead of completedTimestamp=%d",
-                    read.timestamp(),
+                    timestamp,
                     completedTimestamp);
         }
-        ShardThread thread = threads.get(read.shardIndex() % threads.size());
-
-        return admitRead(() -> read.timestamp() <= completedTimestamp
-                ? thread.runInBackground(task)
-                : awaitedTimestamps
-                        .computeIfAbsent(read.timestamp(), _ -> new CompletableFuture<>())
-                        .thenCompose(_ -> thread.runInBackground(task)));
-    }
-
-    public CompletableFuture<GroupStatistics> getStatistics() {
-        return admitRead(() -> Futures.collectAll(threads.stream()
-                        .map(thread -> thread.runInBackground(Shard::getStatistics))
-                        .toList())
-                .thenApply(GroupStatistics::new));
-    }
-
-    private <T> CompletableFuture<T> admitRead(Supplier<CompletableFuture<T>> read) {
-        if (pendingReadCount == MAX_PENDING_READ_COUNT) {
+        if (pendingReads.size() >= MAX_PENDING_READ_COUNT) {
             throw LockstepException.format(
-                    ErrorCode.OVERLOADED, "the worker has pendingReadCount=%d", pendingReadCount);
+                    ErrorCode.OVERLOADED, "the worker has pendingReadCount=%d", pendingReads.size());
         }
-        pendingReadCount++;
-        return read.get().whenComplete((_, _) -> pendingReadCount--);
+    }
+
+    /** Calls that overlap share one answer. */
+    public CompletableFuture<GroupStatistics> getStatistics() {
+        if (statistics == null || statistics.isDone()) {
+            statistics = Futures.collectAll(threads.stream()
+                            .map(thread -> thread.runRead(Shard::getStatistics, true))
+                            .toList())
+                    .thenApply(GroupStatistics::new);
+        }
+        return statistics;
     }
 }

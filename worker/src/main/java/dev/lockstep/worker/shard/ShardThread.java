@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -27,14 +28,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread that owns one {@link Shard}. Call it on the event loop, where its callbacks also run.
  *
- * <p>Steps have priority. Background tasks, which are reads and checkpoint slices, run between steps: without limit
- * while no step waits, and otherwise for a fraction of the last step's duration, so that they never starve.
+ * <p>Steps have priority. Reads run between steps: without limit while no step waits, and otherwise for a fraction of the
+ * last step's duration, so that they never starve. Checkpoint slices also use the waits between the stages of a step.
  *
  * <p>After a restore, deferred parts load between the stages. A stage that needs them is blocked until they have.
  */
 public final class ShardThread {
-    private static final int BACKGROUND_SHARE_DIVISOR = 5;
-    private static final long MIN_BACKGROUND_NANOS = 500_000;
+    private static final int READ_SHARE_DIVISOR = 5;
+    private static final long MIN_READ_NANOS = 500_000;
 
     private final Environment environment;
     private final Executor executor;
@@ -46,7 +47,8 @@ public final class ShardThread {
     private CompletableFuture<Void> loadCompletion = CompletableFuture.completedFuture(null);
 
     // Confined to the shard's thread.
-    private final Deque<Runnable> backgroundTasks = new ArrayDeque<>();
+    private final Deque<Runnable> urgentReads = new ArrayDeque<>();
+    private final Deque<Runnable> otherReads = new ArrayDeque<>();
     private @Nullable ShardRestorer restorer;
     private @Nullable Shard shard;
     private PartQueue deferredParts = new PartQueue();
@@ -54,7 +56,7 @@ public final class ShardThread {
     private boolean isInStep;
     private int stageCount;
     private long stepStartNanos;
-    private long backgroundDeadlineNanos;
+    private long readDeadlineNanos;
 
     /** What a shard hands back after a stage: payloads by destination shard, and the output once the step has ended. */
     public record StageResult(byte[][] outbox, @Nullable FinishedStep finishedStep) {}
@@ -151,11 +153,23 @@ public final class ShardThread {
                 _ -> {});
     }
 
+    /** Repeats {@code slice}, behind whatever else is queued and also within a step, until it returns a result. */
+    public <T> void runSlices(Supplier<Optional<T>> slice, Consumer<T> receiver) {
+        executor.execute(() -> {
+            if (!isClosed) {
+                slice.get()
+                        .ifPresentOrElse(
+                                result -> runOnEventLoop(() -> receiver.accept(result)),
+                                () -> runSlices(slice, receiver));
+            }
+        });
+    }
+
     /** Runs {@code task} between steps. A {@link LockstepException} fails the future; after closing, it never completes. */
-    public <T> CompletableFuture<T> runInBackground(Function<Shard, T> task) {
+    public <T> CompletableFuture<T> runRead(Function<Shard, T> task, boolean isUrgent) {
         CompletableFuture<T> result = new CompletableFuture<>();
         executor.execute(() -> {
-            backgroundTasks.add(() -> {
+            (isUrgent ? urgentReads : otherReads).add(() -> {
                 try {
                     T value = task.apply(getShard());
                     runOnEventLoop(() -> result.complete(value));
@@ -163,7 +177,7 @@ public final class ShardThread {
                     runOnEventLoop(() -> result.completeExceptionally(refusal));
                 }
             });
-            runBackgroundTasks();
+            runQueuedReads();
         });
         return result;
     }
@@ -177,7 +191,8 @@ public final class ShardThread {
 
     /** Frees the state from the calling thread, which is safe only if the shard's thread has stopped. */
     public void freeState() {
-        backgroundTasks.clear();
+        urgentReads.clear();
+        otherReads.clear();
         if (restorer != null) {
             restorer.close();
             restorer = null;
@@ -191,8 +206,7 @@ public final class ShardThread {
     private FinishedStep finishStep() {
         StepOutput output = getShard().finishStep();
         long nowNanos = environment.getClock().getNanos();
-        backgroundDeadlineNanos =
-                nowNanos + Math.max(MIN_BACKGROUND_NANOS, (nowNanos - stepStartNanos) / BACKGROUND_SHARE_DIVISOR);
+        readDeadlineNanos = nowNanos + Math.max(MIN_READ_NANOS, (nowNanos - stepStartNanos) / READ_SHARE_DIVISOR);
         isInStep = false;
         return new FinishedStep(
                 output, getShard().getActiveCatalog(), getShard().isBackfilling());
@@ -222,7 +236,7 @@ public final class ShardThread {
         } else {
             runOnEventLoop(() -> receiver.accept(result));
         }
-        runBackgroundTasks();
+        runQueuedReads();
     }
 
     private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
@@ -230,17 +244,17 @@ public final class ShardThread {
             if (!isClosed) {
                 T value = task.get();
                 runOnEventLoop(() -> receiver.accept(value));
-                runBackgroundTasks();
+                runQueuedReads();
             }
         });
     }
 
-    private void runBackgroundTasks() {
-        while (!backgroundTasks.isEmpty()
+    private void runQueuedReads() {
+        while (!(urgentReads.isEmpty() && otherReads.isEmpty())
                 && !isInStep
                 && !isClosed
-                && (!isStepWaiting || environment.getClock().getNanos() < backgroundDeadlineNanos)) {
-            backgroundTasks.remove().run();
+                && (!isStepWaiting || environment.getClock().getNanos() < readDeadlineNanos)) {
+            (urgentReads.isEmpty() ? otherReads : urgentReads).remove().run();
         }
     }
 
