@@ -1,7 +1,9 @@
 package dev.lockstep.benchmarks.cluster;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
+import dev.lockstep.client.QueryResult;
 import dev.lockstep.client.Rows;
 import dev.lockstep.core.Column;
 import dev.lockstep.sql.parser.ParsedStatement;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ViewProfile(String name, String query, Column firstColumn, int sampledRowCount, List<Object> firstColumnValues) {
     private static final int SAMPLE_ROW_COUNT = 25_000;
+    private static final int CONCURRENT_QUERY_COUNT = 32;
     private static final int MAX_UNFILTERED_ROW_COUNT = 200;
     private static final Pattern DEFINITION = Pattern.compile(
             "CREATE\\s+MATERIALIZED\\s+VIEW\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?(\\w+)\\s+(?:WITH\\s*\\([^)]*\\)\\s*)?AS\\s+(.*)",
@@ -39,13 +43,22 @@ record ViewProfile(String name, String query, Column firstColumn, int sampledRow
                 definitions.add(matcher.group(2));
             }
         }
-        List<String> queries = names.stream()
-                .map(name -> "SELECT * FROM " + name + " LIMIT " + SAMPLE_ROW_COUNT)
-                .toList();
-        List<Rows> samples = client.query(queries, QueryOptions.STRICT).results();
-        return IntStream.range(0, names.size())
-                .mapToObj(index -> fromSample(names.get(index), definitions.get(index), samples.get(index)))
-                .toList();
+        List<ViewProfile> profiles = new ArrayList<>();
+        for (List<String> group : Lists.partition(names, CONCURRENT_QUERY_COUNT)) {
+            for (CompletableFuture<QueryResult> sample :
+                    group.stream().map(name -> querySample(client, name)).toList()) {
+                int index = profiles.size();
+                profiles.add(fromSample(
+                        names.get(index),
+                        definitions.get(index),
+                        sample.join().results().getFirst()));
+            }
+        }
+        return profiles;
+    }
+
+    private static CompletableFuture<QueryResult> querySample(LockstepClient client, String name) {
+        return client.queryAsync(List.of("SELECT * FROM " + name + " LIMIT " + SAMPLE_ROW_COUNT), QueryOptions.STRICT);
     }
 
     /** Returns whether the view may have too many rows for a subscriber to hold. */
