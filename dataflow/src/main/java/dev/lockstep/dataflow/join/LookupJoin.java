@@ -16,6 +16,7 @@ import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
+import dev.lockstep.state.memory.Memory;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -141,11 +142,23 @@ public final class LookupJoin extends JoinOperator {
     private long[][] readRightColumns(int[] rightRows, int count) {
         long[][] columns = scratch.allocateColumns(rightCount);
         RowTable table = requireNonNull(right).table();
+        long[] addresses = scratch.allocateColumn();
+        int[] absentRows = scratch.allocateIndexes();
+        int absentCount = 0;
+        for (int row = 0; row < count; row++) {
+            // Row 0 has an address even in an empty table.
+            addresses[row] = table.getAddress(Math.max(0, rightRows[row]));
+            absentRows[absentCount] = row;
+            absentCount += rightRows[row] == RowTable.ABSENT ? 1 : 0;
+        }
         for (int column : neededRightColumns) {
             long[] words = columns[column];
             int tableColumn = right.columns()[column];
             for (int row = 0; row < count; row++) {
-                words[row] = rightRows[row] == RowTable.ABSENT ? Words.NULL : table.get(rightRows[row], tableColumn);
+                words[row] = Memory.getWord(addresses[row], tableColumn);
+            }
+            for (int index = 0; index < absentCount; index++) {
+                words[absentRows[index]] = Words.NULL;
             }
         }
         return columns;

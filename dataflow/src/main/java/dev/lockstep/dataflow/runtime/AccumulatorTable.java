@@ -18,9 +18,6 @@ public final class AccumulatorTable {
     private static final int MIN_CAPACITY = 32;
     private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private static final int SLOTS_PER_ENTRY = 4;
-    /** Above this capacity a probe is likely to miss the cache, so the misses of a chunk are overlapped first. */
-    private static final int MAX_CACHED_CAPACITY = 8192;
-
     private static final long[] NO_ENTRIES = {};
     private static final int[] NO_SLOTS = {};
 
@@ -60,16 +57,20 @@ public final class AccumulatorTable {
         return previousSize;
     }
 
-    /** Adds a chunk whose columns are the keys followed by the measures. */
-    void addRows(Batch rows) {
+    /**
+     * Adds a chunk whose columns are the keys followed by the measures.
+     *
+     * @param maxCachedCapacity above this capacity probes are expected to miss the cache, so their misses are overlapped
+     */
+    void addRows(Batch rows, int maxCachedCapacity) {
         long mark = scratch.getMark();
-        addRows(rows, scratch.allocateIndexes());
+        addRows(rows, scratch.allocateIndexes(), maxCachedCapacity);
         scratch.release(mark);
     }
 
     /** Adds a chunk, and sets {@code groups} to the index of each row's key in the order of first insertion. */
     public void numberKeys(Batch rows, int[] groups) {
-        addRows(rows, groups);
+        addRows(rows, groups, Integer.MAX_VALUE);
         // An offset is a multiple of the stride, so multiplying by the rounded-up reciprocal divides exactly.
         long reciprocal = Math.ceilDiv(1L << Integer.SIZE, stride);
         for (int row = 0; row < rows.getRowCount(); row++) {
@@ -105,11 +106,11 @@ public final class AccumulatorTable {
         end = 0;
     }
 
-    private void addRows(Batch rows, int[] hashes) {
+    private void addRows(Batch rows, int[] hashes, int maxCachedCapacity) {
         int count = rows.getRowCount();
         AccumulatorLoops shapeLoops = getLoops();
         shapeLoops.hashRows(rows.getColumns(), count, hashes);
-        if (getCapacity() > MAX_CACHED_CAPACITY) {
+        if (getCapacity() > maxCachedCapacity) {
             prefetchEntries(hashes, count);
         }
         for (int from = 0; from < count; ) {

@@ -14,8 +14,13 @@ import java.util.function.Consumer;
  * had few keys last time, an accumulator only appends its input, and builds its table in one go when it is drained.
  */
 public final class RowAccumulator {
-    private static final int MAX_EAGER_KEY_COUNT = 100;
+    private static final int MAX_EAGER_KEY_COUNT = 2500;
     private static final int MAX_DEFERRED_CHUNK_COUNT = 128;
+
+    /** Other operators run between two chunks of an eager table and evict it, unless it is tiny. */
+    private static final int MAX_CACHED_EAGER_CAPACITY = 256;
+
+    private static final int MAX_CACHED_DEFERRED_CAPACITY = 8192;
 
     private final AccumulatorTable table;
     private final ArrayPool<long[]> arrays;
@@ -40,7 +45,7 @@ public final class RowAccumulator {
     /** Adds a chunk whose columns are the keys followed by the measures. */
     public void addRows(Batch rows) {
         if (table.getPreviousSize() <= MAX_EAGER_KEY_COUNT) {
-            table.addRows(rows);
+            table.addRows(rows, MAX_CACHED_EAGER_CAPACITY);
             return;
         }
         for (int from = 0; from < rows.getRowCount(); ) {
@@ -79,7 +84,7 @@ public final class RowAccumulator {
 
     private void addDeferredChunks() {
         for (Batch chunk : deferredChunks) {
-            table.addRows(chunk);
+            table.addRows(chunk, MAX_CACHED_DEFERRED_CAPACITY);
             arrays.returnArray(chunk.getWeights(), Scratch.CHUNK_ROWS);
             for (long[] column : chunk.getColumns()) {
                 arrays.returnArray(column, Scratch.CHUNK_ROWS);
