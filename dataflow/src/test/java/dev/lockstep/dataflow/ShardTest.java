@@ -204,6 +204,41 @@ final class ShardTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 2_500})
+    void wideRowsAreJoinedOrFailTheirViewAlone(int width) {
+        PhysicalPlan plan = createPlan(ShardTest::addSum, builder -> {
+            List<Expression> columns = IntStream.range(0, width)
+                    .mapToObj(column -> column == 0 ? number(0) : call("+", number(1), literal(column)))
+                    .toList();
+            PhysicalNode wide = builder.add(new Operator.Combine(columns, List.of(), true), scanByKey(builder, FACTS));
+            Operator.Join join = new Operator.Join(
+                    JoinKind.INNER,
+                    List.of(0),
+                    List.of(0),
+                    Expressions.TRUE,
+                    List.of(0, width - 1),
+                    Operator.RightAccess.TABLE);
+            PhysicalNode joined = builder.add(join, wide, builder.addScan(OTHERS, List.of(0)));
+            builder.add(createSink(JOIN_VIEW, List.of(number(0), number(1)), List.of(), false), joined);
+        });
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 2), random)) {
+            step(engine, plan);
+            for (int key = 0; key < 4; key++) {
+                int newKey = key;
+                insertRows(FACTS, 0, 60, id -> id < 59 ? newKey : 9);
+                step(engine, null);
+            }
+            insertRows(OTHERS, 0, 4, id -> 0);
+            boolean isTooWide = width == 2_500;
+            assertThat(listFailedViews(step(engine, null))).hasSize(isTooWide ? 1 : 0);
+            assertThat(engine.readView(JOIN_VIEW, timestamp, pool))
+                    .hasSize(isTooWide ? 0 : 59)
+                    .allMatch(row -> row.getFirst() == 3);
+            assertThat(engine.readView(SUM_VIEW, timestamp, pool)).contains(List.of(9L, 59L));
+        }
+    }
+
     /** {@code -Dlockstep.transactionRows=2000000} with a small heap shows that memory stays bounded. */
     @Test
     void largeTransactionHasTheSameChecksumAtAnyShardCount() {

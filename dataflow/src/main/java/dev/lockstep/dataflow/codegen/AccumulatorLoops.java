@@ -21,14 +21,12 @@ public abstract class AccumulatorLoops {
             public void hashRows(long[][] columns, int count, int[] hashes) {
                 $loadKeyColumns
                 for (int row = 0; row < count; row++) {
-                    long hash = 0L $hashColumns;
-                    hashes[row] = (int) (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 32);
+                    hashes[row] = $hashColumns;
                 }
             }
 
             public int hashEntry(long[] entries, int offset) {
-                long hash = 0L $hashEntry;
-                return (int) (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 32);
+                return $hashEntry;
             }
 
             public int addRows(Batch rows, int from, int to, int[] hashes,
@@ -78,7 +76,15 @@ public abstract class AccumulatorLoops {
             }
             """;
 
+    /** Returns loops that need no compilation. */
+    public static AccumulatorLoops createGeneric(int keyCount, int measureCount) {
+        return new GenericAccumulatorLoops(keyCount, measureCount);
+    }
+
     public static AccumulatorLoops forShape(int keyCount, int measureCount) {
+        if (keyCount + measureCount > SourceTemplates.MAX_COLUMN_COUNT) {
+            return createGeneric(keyCount, measureCount);
+        }
         return LOOPS_BY_SHAPE.computeIfAbsent(
                 List.of(keyCount, measureCount), _ -> compileLoops(keyCount, keyCount + measureCount));
     }
@@ -86,8 +92,8 @@ public abstract class AccumulatorLoops {
     private static AccumulatorLoops compileLoops(int keyCount, int width) {
         String source = TEMPLATE.replace("$loadKeyColumns", repeat("long[] column# = columns[#];", 0, keyCount))
                 .replace("$loadMeasureColumns", repeat("long[] column# = columns[#];", keyCount, width))
-                .replace("$hashColumns", SourceTemplates.formatHashTerms("column%s[row]", keyCount))
-                .replace("$hashEntry", SourceTemplates.formatHashTerms("entries[offset + %s]", keyCount))
+                .replace("$hashColumns", KeyHash.formatHash("column%s[row]", keyCount))
+                .replace("$hashEntry", KeyHash.formatHash("entries[offset + %s]", keyCount))
                 .replace("$compareKeys", repeat(" | (entries[offset + #] ^ column#[row])", 0, keyCount))
                 .replace(
                         "$addMeasures",

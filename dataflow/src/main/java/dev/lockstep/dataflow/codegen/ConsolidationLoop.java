@@ -20,13 +20,12 @@ public abstract class ConsolidationLoop {
     private static final String TEMPLATE = """
             public int consolidateRows(long[] words, int from, int to, int[] slots, ValuePool pool) {
                 int mask = slots.length - 1;
-                int shift = Integer.numberOfLeadingZeros(mask) + 32;
+                int shift = Integer.numberOfLeadingZeros(mask);
                 int end = from;
                 boolean hasZeroWeight = false;
                 for (int row = from; row < to; row += $stride) {
                     $loadRow
-                    long hash = 0L $hashKeys;
-                    int slot = (int) (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> shift);
+                    int slot = $hashKeys >>> shift;
                     int offset = slots[slot] - 1;
                     while (offset >= 0 && (0L $compareKeys) != 0L) {
                         slot = (slot + 1) & mask;
@@ -63,6 +62,9 @@ public abstract class ConsolidationLoop {
             """;
 
     public static ConsolidationLoop forShape(int keyCount, int measureCount) {
+        if (keyCount + measureCount > SourceTemplates.MAX_COLUMN_COUNT) {
+            return new GenericConsolidationLoop(keyCount, measureCount);
+        }
         return LOOPS_BY_SHAPE.computeIfAbsent(
                 List.of(keyCount, measureCount), _ -> compileLoop(keyCount, keyCount + measureCount));
     }
@@ -70,7 +72,7 @@ public abstract class ConsolidationLoop {
     private static ConsolidationLoop compileLoop(int keyCount, int width) {
         String source = TEMPLATE.replace("$loadRow", repeat("long word# = words[row + #];", 0, width + 1))
                 .replace("$storeRow", repeat("words[offset + #] = word#;", 0, width + 1))
-                .replace("$hashKeys", SourceTemplates.formatHashTerms("word%s", keyCount))
+                .replace("$hashKeys", KeyHash.formatHash("word%s", keyCount))
                 .replace("$compareKeys", repeat(" | (words[offset + #] ^ word#)", 0, keyCount))
                 .replace("$releaseKeys", repeat("pool.release(word#);", 0, keyCount))
                 .replace(

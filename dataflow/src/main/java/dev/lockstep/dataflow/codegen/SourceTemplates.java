@@ -1,10 +1,8 @@
 package dev.lockstep.dataflow.codegen;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import dev.lockstep.expression.codegen.JavaSource;
 import dev.lockstep.expression.value.Measures;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -21,16 +19,6 @@ final class SourceTemplates {
     static String repeat(String template, int from, int to) {
         return IntStream.range(from, to)
                 .mapToObj(index -> template.replace("#", Integer.toString(index)))
-                .collect(Collectors.joining());
-    }
-
-    /** Returns the terms of a key's hash. Each word has its own odd multiplier, so the products are independent. */
-    static String formatHashTerms(String wordFormat, int keyCount) {
-        return IntStream.range(0, keyCount)
-                .mapToObj(column -> " + %s * %s"
-                        .formatted(
-                                wordFormat.formatted(column),
-                                JavaSource.formatConstant(Hashing.combine(Hashing.SEED, column) | 1)))
                 .collect(Collectors.joining());
     }
 

@@ -73,6 +73,9 @@ public final class Graph {
         List<Integer> inputs = getInputIds(node.id());
         for (int index = 0; index < inputs.size(); index++) {
             getOperator(inputs.get(index)).getConsumers().add(new StreamOperator.Edge(operator, index));
+            if (getOperator(inputs.get(index)).hasFailed()) {
+                operator.fail();
+            }
         }
         if (operator instanceof LookupJoin join) {
             PhysicalNode left = plan.getInput(node, 0);

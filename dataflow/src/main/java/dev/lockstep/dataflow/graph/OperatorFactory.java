@@ -20,6 +20,7 @@ import dev.lockstep.dataflow.order.TopKOperator;
 import dev.lockstep.dataflow.order.WindowOperator;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
@@ -48,8 +49,19 @@ public final class OperatorFactory {
         return new OperatorContext(shard, plan, node, stateName);
     }
 
+    /** Returns the operator, which has already failed if its rows are too wide to store. */
     public StreamOperator createOperator(PhysicalPlan plan, PhysicalNode node, String stateName) {
         OperatorContext context = createContext(plan, node, stateName);
+        try {
+            return createOperator(plan, node, context);
+        } catch (ResourceLimitException _) {
+            StreamOperator placeholder = new UnionOperator(context);
+            placeholder.fail();
+            return placeholder;
+        }
+    }
+
+    private StreamOperator createOperator(PhysicalPlan plan, PhysicalNode node, OperatorContext context) {
         return switch (node.operator()) {
             case Operator.Scan scan -> new ScanOperator(context, scan);
             case Operator.Input _, Operator.Union _ -> new UnionOperator(context);

@@ -6,7 +6,6 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.codegen.AccumulatorLoops;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table on the heap in which rows with equal keys add up their weights and measures. Entries stay in the order of
@@ -26,7 +25,8 @@ public final class AccumulatorTable {
     private final int stride;
     private final ValuePool pool;
     private final Scratch scratch;
-    private @Nullable AccumulatorLoops loops;
+    private AccumulatorLoops loops;
+    private int genericRowCount;
     private long[] entries = NO_ENTRIES;
     private int[] slots = NO_SLOTS;
     private int end;
@@ -41,6 +41,7 @@ public final class AccumulatorTable {
         this.stride = width + 1;
         this.pool = pool;
         this.scratch = scratch;
+        this.loops = AccumulatorLoops.createGeneric(keyCount, measureCount);
     }
 
     /** Returns the number of distinct keys added, including those whose sums are 0. */
@@ -84,7 +85,7 @@ public final class AccumulatorTable {
         long mark = scratch.getMark();
         for (int offset = 0; offset < end; ) {
             Batch chunk = scratch.allocateBatch(width);
-            offset = getLoops().copyEntries(entries, offset, end, maxChunkRows, chunk);
+            offset = loops.copyEntries(entries, offset, end, maxChunkRows, chunk);
             // A retraction that ends a full chunk moves to the next one, which may start with its insertion.
             if (offset < end && chunk.getWeight(maxChunkRows - 1) < 0) {
                 chunk.setRowCount(maxChunkRows - 1);
@@ -108,8 +109,8 @@ public final class AccumulatorTable {
 
     private void addRows(Batch rows, int[] hashes, int maxCachedCapacity) {
         int count = rows.getRowCount();
-        AccumulatorLoops shapeLoops = getLoops();
-        shapeLoops.hashRows(rows.getColumns(), count, hashes);
+        countInputRows(count);
+        loops.hashRows(rows.getColumns(), count, hashes);
         if (getCapacity() > maxCachedCapacity) {
             prefetchEntries(hashes, count);
         }
@@ -120,7 +121,7 @@ public final class AccumulatorTable {
                 continue;
             }
             int to = Math.min(count, from + freeCount);
-            end = shapeLoops.addRows(rows, from, to, hashes, entries, end, slots, pool);
+            end = loops.addRows(rows, from, to, hashes, entries, end, slots, pool);
             from = to;
         }
     }
@@ -156,7 +157,7 @@ public final class AccumulatorTable {
         Arrays.fill(slots, 0);
         int mask = slots.length - 1;
         for (int offset = 0; offset < end; offset += stride) {
-            int slot = getLoops().hashEntry(entries, offset) >>> Integer.numberOfLeadingZeros(mask);
+            int slot = loops.hashEntry(entries, offset) >>> Integer.numberOfLeadingZeros(mask);
             while (slots[slot] != 0) {
                 slot = (slot + 1) & mask;
             }
@@ -169,10 +170,12 @@ public final class AccumulatorTable {
         slots = NO_SLOTS;
     }
 
-    private AccumulatorLoops getLoops() {
-        if (loops == null) {
-            loops = AccumulatorLoops.forShape(keyCount, width - keyCount);
+    private void countInputRows(int count) {
+        if (genericRowCount < GeneratedLoop.COMPILE_THRESHOLD_ROWS) {
+            genericRowCount += count;
+            if (genericRowCount >= GeneratedLoop.COMPILE_THRESHOLD_ROWS) {
+                loops = AccumulatorLoops.forShape(keyCount, width - keyCount);
+            }
         }
-        return loops;
     }
 }

@@ -23,6 +23,8 @@ public record StreamShape(
         int measureCount,
         Distribution distribution,
         @Nullable List<Integer> uniqueKey) {
+    private static final int MAX_STORED_WIDTH = 2000;
+
     static StreamShape of(PhysicalPlan plan, PhysicalNode node) {
         return new StreamShape(
                 node.valueTypes().size(),
@@ -57,6 +59,9 @@ public record StreamShape(
 
     /** Returns the layout of a table whose key words are the given columns, placed as the stream is. */
     public TableLayout createLayout(int[] keyColumns, int valueWidth) {
+        if (keyColumns.length + valueWidth > MAX_STORED_WIDTH) {
+            throw new ResourceLimitException("MAX_STORED_WIDTH", MAX_STORED_WIDTH);
+        }
         int[] positions = distribution.columns().stream()
                 .mapToInt(column -> Ints.indexOf(keyColumns, column))
                 .toArray();
