@@ -22,6 +22,11 @@ SELECT id, 10 / d FROM t;
 SELECT max(10 / d), count(10 / d) FROM t;
 SELECT 10 / d, count(*) FROM t GROUP BY 1;
 SELECT id FROM t ORDER BY 10 / d, id LIMIT 2;
+-- Subqueries that do not reach the offending row.
+SELECT id, (SELECT count(*) FROM t WHERE t.id = u.id AND 10 / d > 1) FROM u;
+SELECT id, (SELECT n FROM t WHERE t.id = u.id ORDER BY 10 / d LIMIT 1) FROM u;
+SELECT id, (SELECT max(10 / d) FROM t WHERE t.id = u.id) FROM u;
+SELECT id FROM u WHERE id > (SELECT sum(10 / d) FROM t WHERE t.id = u.id);
 -- A scalar subquery with several rows.
 SELECT id, (SELECT label FROM u WHERE u.id = t.id) FROM t;
 SELECT id, CASE WHEN id > 100 THEN (SELECT label FROM u) END FROM t;

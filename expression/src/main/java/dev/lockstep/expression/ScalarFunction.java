@@ -146,6 +146,19 @@ public enum ScalarFunction {
         return isComparison() && this != EQUAL && this != NOT_EQUAL;
     }
 
+    /** Returns the comparison that is false exactly when this one is true. */
+    public ScalarFunction negateComparison() {
+        return switch (this) {
+            case EQUAL -> NOT_EQUAL;
+            case NOT_EQUAL -> EQUAL;
+            case LESS -> GREATER_OR_EQUAL;
+            case LESS_OR_EQUAL -> GREATER;
+            case GREATER -> LESS_OR_EQUAL;
+            case GREATER_OR_EQUAL -> LESS;
+            default -> throw new IllegalStateException("function=" + this + " is not a comparison");
+        };
+    }
+
     /** Returns the comparison that gives the same result with the operands exchanged. */
     public ScalarFunction swapOperands() {
         return switch (this) {

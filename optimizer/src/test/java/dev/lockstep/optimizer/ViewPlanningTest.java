@@ -149,7 +149,7 @@ class ViewPlanningTest {
     void refusesOtherUsesOfNow() {
         for (String query : List.of(
                 "SELECT now() - sold_at FROM sales",
-                "SELECT 1 FROM sales WHERE amount > 0 OR sold_at > now()",
+                "SELECT 1 FROM sales WHERE extract(hour FROM now()) = amount",
                 "SELECT 1 FROM sales WHERE sold_at > now() - interval '1 month'")) {
             assertThatThrownBy(() -> planViews(query))
                     .isInstanceOfSatisfying(

@@ -47,7 +47,7 @@ public final class Normalizer {
 
     public static Relation normalize(
             LogicalPlan plan, Relations relations, StoredRelations storedRelations, Set<Rule> rules) {
-        LogicalPlan expanded = CompoundOperators.expand(plan);
+        LogicalPlan expanded = CompoundOperators.expand(ClockColumns.extract(plan));
         return new Normalizer(relations, storedRelations, rules, Barriers.find(expanded))
                 .select(
                         expanded,

@@ -13,6 +13,8 @@ import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.Operator.Comparison;
@@ -20,8 +22,8 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Solves a comparison that mentions {@code now()} for {@code now()}. It inverts adding a constant interval without months
- * or a number of days, casts between the date and time types, and {@code date_trunc}.
+ * Solves a comparison that mentions {@code now()} for {@code now()}. It inverts adding a constant interval or number of
+ * days, differences, casts between the date and time types, and {@code date_trunc}.
  */
 public final class TemporalPredicates {
     private static final Expression ONE_MICROSECOND = new Literal(new Interval(0, 0, 1), DataType.INTERVAL);
@@ -34,21 +36,47 @@ public final class TemporalPredicates {
         if (!(predicate instanceof Call call) || !call.function().isComparison()) {
             throw createUnsupportedError();
         }
-        boolean isClockFirst = Expressions.containsNow(call.arguments().getFirst());
-        List<Expression> operands =
-                isClockFirst ? call.arguments() : call.arguments().reversed();
-        checkClockFree(operands.getLast());
-        List<Comparison> comparisons = switch (call.function()) {
+        return Expressions.containsNow(call.arguments().getFirst())
+                ? solve(
+                        call.arguments().getFirst(),
+                        call.function(),
+                        call.arguments().getLast())
+                : solve(
+                        call.arguments().getLast(),
+                        call.function().swapOperands(),
+                        call.arguments().getFirst());
+    }
+
+    private static List<Operator.TemporalFilter> solve(Expression clock, ScalarFunction function, Expression bound) {
+        checkClockFree(bound);
+        if (!isDateOrTimestamp(clock)) {
+            return solveDifference(clock, function, bound);
+        }
+        List<Comparison> comparisons = switch (function) {
             case EQUAL -> List.of(Comparison.LESS_OR_EQUAL, Comparison.GREATER_OR_EQUAL);
-            case LESS -> List.of(isClockFirst ? Comparison.LESS : Comparison.GREATER);
-            case LESS_OR_EQUAL -> List.of(isClockFirst ? Comparison.LESS_OR_EQUAL : Comparison.GREATER_OR_EQUAL);
-            case GREATER -> List.of(isClockFirst ? Comparison.GREATER : Comparison.LESS);
-            case GREATER_OR_EQUAL -> List.of(isClockFirst ? Comparison.GREATER_OR_EQUAL : Comparison.LESS_OR_EQUAL);
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> List.of(Comparison.valueOf(function.name()));
             default -> throw createUnsupportedError();
         };
-        return Scalars.mapAll(
-                comparisons,
-                comparison -> isolateNow(operands.getFirst(), comparison, toTimestamp(operands.getLast())));
+        return Scalars.mapAll(comparisons, comparison -> isolateNow(clock, comparison, toTimestamp(bound)));
+    }
+
+    /** Solves a comparison of the time between the clock and a value with {@code distance}, in days or as an interval. */
+    private static List<Operator.TemporalFilter> solveDifference(
+            Expression difference, ScalarFunction function, Expression distance) {
+        if (!(difference instanceof Call call)
+                || call.function() != ScalarFunction.SUBTRACT
+                || !isDateOrTimestamp(call.arguments().getLast())) {
+            throw createUnsupportedError();
+        }
+        // Intervals compare as if a month had 30 days, which is what normalization makes of it.
+        Expression length = distance.type().isInteger()
+                ? Coercions.coerce(distance, DataType.INTEGER, CoercionContext.ASSIGNMENT)
+                : Calls.normalizeKey(distance);
+        Expression later = call.arguments().getFirst();
+        Expression earlier = call.arguments().getLast();
+        return Expressions.containsNow(later)
+                ? solve(later, function, Calls.bind(ScalarFunction.ADD, earlier, length))
+                : solve(earlier, function.swapOperands(), Calls.bind(ScalarFunction.SUBTRACT, later, length));
     }
 
     /** Throws FEATURE_NOT_SUPPORTED if {@code expression} mentions {@code now()}. */
@@ -61,9 +89,9 @@ public final class TemporalPredicates {
     private static LockstepException createUnsupportedError() {
         return new LockstepException(
                 ErrorCode.FEATURE_NOT_SUPPORTED,
-                "a materialized view supports now() only in a comparison that is joined to the rest of its condition by AND,"
-                        + " such as created_at + interval '1 month' > now(); the side with now() may add a constant"
-                        + " interval without months or years, cast to date, or apply date_trunc");
+                "a materialized view supports now() only in a comparison, such as created_at + interval '1 month' > now();"
+                        + " the side with now() may cast to date, apply date_trunc, subtract a time, or add a constant interval"
+                        + " (months only to whole days, such as current_date)");
     }
 
     /** Solves {@code clock comparison bound}, where {@code bound} is a timestamp. */
@@ -89,6 +117,13 @@ public final class TemporalPredicates {
         List<Expression> operands = isAddition && shift.arguments().getFirst() instanceof Literal
                 ? shift.arguments().reversed()
                 : shift.arguments();
+        if (operands.getLast() instanceof Literal(Interval interval, DataType _)
+                && interval.months() != 0
+                && interval.equals(new Interval(interval.months(), 0, 0))
+                && isWholeDay(operands.getFirst())) {
+            return invertMonthShift(
+                    operands.getFirst(), isAddition ? interval.months() : -interval.months(), comparison, bound);
+        }
         Expression distance = switch (operands.getLast()) {
             case Literal literal when literal.value() instanceof Interval interval && interval.months() == 0 -> literal;
             case Literal literal
@@ -102,15 +137,50 @@ public final class TemporalPredicates {
                 Calls.bind(isAddition ? ScalarFunction.SUBTRACT : ScalarFunction.ADD, bound, distance));
     }
 
+    /**
+     * Compares {@code clock} with the first day that reaches the bound when shifted. A shift by months is monotonic on whole
+     * days, but not on instants: it maps the last days of a long month to one day, and keeps their times.
+     */
+    private static Operator.TemporalFilter invertMonthShift(
+            Expression clock, int monthCount, Comparison comparison, Expression bound) {
+        Expression months = new Literal(new Interval(monthCount, 0, 0), DataType.INTERVAL);
+        Expression targetDay = findNextUnit(DAY, comparison, bound);
+        Expression day = Calls.bind(ScalarFunction.SUBTRACT, targetDay, months);
+        Expression fallsShort = Calls.bind(ScalarFunction.LESS, Calls.bind(ScalarFunction.ADD, day, months), targetDay);
+        Expression firstDay = Calls.bindCase(
+                List.of(new Expression.When(fallsShort, Calls.bind(ScalarFunction.ADD, day, getUnitLength(DAY)))), day);
+        return isolateNow(clock, compareWithStart(comparison), firstDay);
+    }
+
+    private static boolean isWholeDay(Expression clock) {
+        return switch (clock) {
+            case Cast cast -> cast.type().kind() == TypeKind.DATE || isWholeDay(cast.operand());
+            case Call call
+            when call.function() == ScalarFunction.DATE_TRUNC
+                    && call.arguments().size() == 2 ->
+                getUnitLength(call.arguments().getFirst()) instanceof Literal(Interval length, DataType _)
+                        && length.microseconds() == 0;
+            default -> clock.type().kind() == TypeKind.DATE;
+        };
+    }
+
     /** Uses {@code trunc(t) <= b iff t < trunc(b) + unit}; {@code trunc(t) < b} is {@code trunc(t) <= b - 1 microsecond}. */
     private static Operator.TemporalFilter invertTruncation(
             Expression clock, Expression unit, Comparison comparison, Expression bound) {
+        return isolateNow(clock, compareWithStart(comparison), findNextUnit(unit, comparison, bound));
+    }
+
+    /** Returns the first whole unit for which the comparison with {@code bound} has its result for the distant future. */
+    private static Expression findNextUnit(Expression unit, Comparison comparison, Expression bound) {
         boolean excludesBound = comparison == Comparison.LESS || comparison == Comparison.GREATER_OR_EQUAL;
         Expression lastIncluded = excludesBound ? Calls.bind(ScalarFunction.SUBTRACT, bound, ONE_MICROSECOND) : bound;
-        Expression nextUnit = Calls.bind(
+        return Calls.bind(
                 ScalarFunction.ADD, Calls.bind(ScalarFunction.DATE_TRUNC, unit, lastIncluded), getUnitLength(unit));
+    }
+
+    private static Comparison compareWithStart(Comparison comparison) {
         boolean isUpperBound = comparison == Comparison.LESS || comparison == Comparison.LESS_OR_EQUAL;
-        return isolateNow(clock, isUpperBound ? Comparison.LESS : Comparison.GREATER_OR_EQUAL, nextUnit);
+        return isUpperBound ? Comparison.LESS : Comparison.GREATER_OR_EQUAL;
     }
 
     private static Expression getUnitLength(Expression unit) {

@@ -2,7 +2,10 @@ package dev.lockstep.sql.decorrelation;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
+import dev.lockstep.plan.logical.LogicalPlan.Project;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -29,6 +32,19 @@ final class Correlation {
 
     List<ColumnReference> getVariables() {
         return variables;
+    }
+
+    /** Returns whether a correlated node may raise an error, as opposed to passing it on as a value. */
+    boolean canFail() {
+        return correlatedNodes.stream()
+                .anyMatch(node -> !(node instanceof Project || node instanceof Aggregate)
+                        && LogicalPlans.listNodes(node).stream()
+                                .filter(this::isCorrelated)
+                                .anyMatch(Correlation::hasFallibleExpression));
+    }
+
+    private static boolean hasFallibleExpression(LogicalPlan node) {
+        return LogicalPlans.getExpressions(node).stream().anyMatch(Expressions::isFallible);
     }
 
     boolean isCorrelated(LogicalPlan node) {

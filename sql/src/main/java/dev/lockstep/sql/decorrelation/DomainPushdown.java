@@ -147,7 +147,8 @@ final class DomainPushdown {
                 expression -> correlation.substitute(expression, bindings, IntUnaryOperator.identity()));
     }
 
-    /** A filter that equates every variable with a value of its own rows computes the bindings without the domain. */
+    /** A filter that equates every variable with a value of its own rows computes the bindings without the domain, unless
+     * the rows of other bindings could raise an error. */
     private LogicalPlan rewriteFilter(Filter filter) {
         List<Expression> conjuncts = Expressions.splitConjuncts(filter.predicate());
         List<Expression> bindings = correlation.getVariables().stream()
@@ -156,7 +157,7 @@ final class DomainPushdown {
                                 Variables.isInputColumn(value) && value.type().equals(variable.type()))
                         .limit(1))
                 .toList();
-        if (correlation.isCorrelated(filter.input()) || bindings.size() < variableCount) {
+        if (correlation.isCorrelated(filter.input()) || bindings.size() < variableCount || correlation.canFail()) {
             return bindToRewrittenInput(filter);
         }
         List<Expression> boundConjuncts = conjuncts.stream()

@@ -30,12 +30,10 @@ import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 
 /** Binds subquery expressions to variables, which {@link RowSource} joins when an expression needs them. */
 final class SubqueryBinder {
-    private static final Map<String, String> OPPOSITE_SYMBOLS =
-            Map.of("<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
 
     private final Scope scope;
 
@@ -68,11 +66,13 @@ final class SubqueryBinder {
     Expression bindQuantified(QuantifiedSubquery syntax, List<Expression> operandFields) {
         LogicalPlan plan = bindPlan(syntax.query());
         List<Expression> operand = operandFields.stream().map(this::createAlias).toList();
-        String opposite = syntax.isAll() ? OPPOSITE_SYMBOLS.get(syntax.symbol()) : null;
-        String symbol = opposite == null ? syntax.symbol() : opposite;
+        Optional<String> opposite = ScalarFunction.findBySqlName(syntax.symbol())
+                .filter(function -> syntax.isAll() && function.isComparison())
+                .map(function -> function.negateComparison().getDisplayName());
+        String symbol = opposite.orElse(syntax.symbol());
         Expression comparison = Comparisons.applyPredicate(symbol, operand, Plans.getColumns(plan));
         Expression hasMatch = createExistence(
-                new Filter(plan, syntax.isAll() && opposite == null ? Expressions.not(comparison) : comparison));
+                new Filter(plan, syntax.isAll() && opposite.isEmpty() ? Expressions.not(comparison) : comparison));
         Expression hasNull = operand.size() == 1
                 ? testNullOperands(operand.getFirst(), plan)
                 : createExistence(new Filter(plan, Calls.bind(ScalarFunction.IS_NULL, comparison)));
