@@ -75,3 +75,8 @@ encoded value for each timestamp at which they cross. At scale 0.1 the operator 
 The value pool first kept one byte array per value. With 8M customer names a full collection took 238 to 291 ms; with the
 short values of each 16,384 packed into one array it takes 42 to 46 ms, and a value takes 76 bytes of heap instead of 86.
 The first 65,536 values of a pool stay separate, because reading a packed value copies it.
+
+## Block size
+
+Loading both ends of a row in one loop instead of two gained 3 to 10% on a table of 12M rows. Blocks of 512 keys instead
+of 256 gained nothing.

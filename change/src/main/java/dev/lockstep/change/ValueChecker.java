@@ -12,11 +12,10 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
-import java.time.LocalDate;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /** Checks that a word is the canonical encoding of a value that one column can hold. */
 public final class ValueChecker {
@@ -26,9 +25,6 @@ public final class ValueChecker {
     private static final int MAX_NUMERIC_DIGITS = 1000;
     private static final int MAX_NUMERIC_BYTES = 512;
     private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
-    private static final long MIN_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
-    private static final long MAX_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
-    private static final long TIMESTAMP_DAY_LIMIT = LocalDate.of(294_247, 1, 1).toEpochDay();
 
     private final String tableName;
     private final Column column;
@@ -161,8 +157,8 @@ public final class ValueChecker {
                         ? LongMath.pow(10, FixedPoint.MAX_LONG_DIGITS)
                         : LongMath.pow(10, type.precision()) - 1;
             case REAL, DOUBLE -> Words.fromDouble(Double.POSITIVE_INFINITY);
-            case DATE -> MAX_DAY;
-            case TIMESTAMP, TIMESTAMPTZ -> TimeUnit.DAYS.toMicros(TIMESTAMP_DAY_LIMIT) - 1;
+            case DATE -> DateTimes.MAX_EPOCH_DAY;
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.MAX_EPOCH_MICROS;
             case TEXT, VARCHAR, UNKNOWN, UUID -> -1;
         };
     }
@@ -172,8 +168,8 @@ public final class ValueChecker {
             case SMALLINT, INTEGER, REAL, DOUBLE -> -maxWord - 1;
             case BIGINT, INTERVAL -> Words.MIN_INLINE;
             case NUMERIC -> -maxWord;
-            case DATE -> MIN_DAY;
-            case TIMESTAMP, TIMESTAMPTZ -> TimeUnit.DAYS.toMicros(MIN_DAY);
+            case DATE -> DateTimes.MIN_EPOCH_DAY;
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.MIN_EPOCH_MICROS;
             case BOOLEAN, TEXT, VARCHAR, UNKNOWN, UUID -> 0;
         };
     }

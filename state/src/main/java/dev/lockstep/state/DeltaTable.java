@@ -173,8 +173,7 @@ public final class DeltaTable {
         for (int index = 0; index < count; index++) {
             addresses[index] = pages.getAddress(rows[index]);
         }
-        buffers.prefetch(count, (width - 1L) * Long.BYTES);
-        buffers.prefetch(count, 0);
+        buffers.prefetchEnds(count, (long) width * Long.BYTES);
         for (int column = 0; column < width; column++) {
             storeColumn(columns[column], from, count, column);
         }

@@ -21,10 +21,10 @@ public final class DateTimes {
 
     public static final int MONTHS_PER_YEAR = 12;
 
-    private static final long MIN_EPOCH_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
-    private static final long MAX_EPOCH_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
-    private static final long MIN_EPOCH_MICROS = MIN_EPOCH_DAY * MICROS_PER_DAY;
-    private static final long MAX_EPOCH_MICROS = LocalDate.of(294_247, 1, 1).toEpochDay() * MICROS_PER_DAY - 1;
+    public static final long MIN_EPOCH_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+    public static final long MAX_EPOCH_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+    public static final long MIN_EPOCH_MICROS = MIN_EPOCH_DAY * MICROS_PER_DAY;
+    public static final long MAX_EPOCH_MICROS = LocalDate.of(294_247, 1, 1).toEpochDay() * MICROS_PER_DAY - 1;
 
     private DateTimes() {}
 

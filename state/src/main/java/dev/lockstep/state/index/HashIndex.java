@@ -124,8 +124,7 @@ public final class HashIndex {
             startReads(hashes, addresses, count);
         }
         if (getSizeBytes() >= ProbeBuffers.MIN_PREFETCH_BYTES) {
-            buffers.prefetch(count, 0);
-            buffers.prefetch(count, (WINDOW_SLOT_COUNT - 1L) * Long.BYTES);
+            buffers.prefetchEnds(count, (long) WINDOW_SLOT_COUNT * Long.BYTES);
         }
     }
 

@@ -39,6 +39,16 @@ public final class ProbeBuffers {
         prefetchChecksum += checksum;
     }
 
+    /** Like {@link #prefetch} for the first and the last word of {@code sizeBytes}, which may be in two cache lines. */
+    public void prefetchEnds(int count, long sizeBytes) {
+        long lastOffset = sizeBytes - Long.BYTES;
+        long checksum = 0;
+        for (int index = 0; index < count; index++) {
+            checksum += Memory.getLong(addresses[index]) + Memory.getLong(addresses[index] + lastOffset);
+        }
+        prefetchChecksum += checksum;
+    }
+
     /** Copies one column of the rows at the first {@code count} addresses. */
     public void gatherWords(int count, int column, long[] target, int targetOffset) {
         for (int index = 0; index < count; index++) {

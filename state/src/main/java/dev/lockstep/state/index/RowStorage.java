@@ -114,9 +114,10 @@ public final class RowStorage {
         if (isSpilled && readAhead.shouldReadAhead(buffers, to - from)) {
             startReads(rows, from, to);
         }
-        buffers.prefetch(to - from, 0);
-        if (CACHE_LINE_BYTES % rowBytes != 0) {
-            buffers.prefetch(to - from, rowBytes - Long.BYTES);
+        if (CACHE_LINE_BYTES % rowBytes == 0) {
+            buffers.prefetch(to - from, 0);
+        } else {
+            buffers.prefetchEnds(to - from, rowBytes);
         }
     }
 
