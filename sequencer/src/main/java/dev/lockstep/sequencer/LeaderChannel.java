@@ -33,7 +33,7 @@ final class LeaderChannel {
      * The timing of one kind of request.
      *
      * @param overdueMillis the wait after which a leader change is suspected
-     * @param resendMillis the wait after which the request is presumed lost
+     * @param resendMillis the wait after which the request is presumed lost; later resends are spaced ever more widely
      * @param timeoutMillis the wait after which the request fails with {@code timeoutCode}
      */
     record Policy(long overdueMillis, long resendMillis, long timeoutMillis, ErrorCode timeoutCode) {
@@ -58,7 +58,7 @@ final class LeaderChannel {
 
         void sendRequest(Address destination) {
             sentMillis = getNowMillis();
-            Duration timeout = Duration.ofMillis(policy.resendMillis * 8);
+            Duration timeout = Duration.ofMillis(policy.timeoutMillis);
             environment.whenComplete(
                     messenger.call(destination, type, request.get(), timeout),
                     response -> {
@@ -136,7 +136,7 @@ final class LeaderChannel {
         if (leader == null || waitMillis >= call.policy.overdueMillis) {
             probeMembers(waitMillis);
         }
-        if (leader != null && getNowMillis() - call.sentMillis >= call.policy.resendMillis) {
+        if (leader != null && getNowMillis() - call.sentMillis >= Math.max(call.policy.resendMillis, waitMillis / 2)) {
             call.sendRequest(leader);
         }
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
 import dev.lockstep.sequencer.protocol.CatalogChange;
@@ -96,7 +98,7 @@ public final class SequencerClient {
 
     /** Reads, linearizably, a producer's last sequence number and its entries that overlap an inclusive range. */
     public CompletableFuture<ProducerHistory> getProducer(String producer, long fromSequence, long toSequence) {
-        return readFromLeader(SequencerProtocol.GET_PRODUCER, new ProducerRequest(producer, fromSequence, toSequence));
+        return readProducerPages(new ProducerRequest(producer, fromSequence, toSequence), new ArrayList<>());
     }
 
     /** Reads the newest timestamp linearizably. Concurrent calls share one quorum read that starts after them. */
@@ -182,6 +184,20 @@ public final class SequencerClient {
 
     private <Q, R> CompletableFuture<R> readFromLeader(RpcType<Q, R> type, Q request) {
         return channel.call(type, () -> request, Policy.READ);
+    }
+
+    private CompletableFuture<ProducerHistory> readProducerPages(
+            ProducerRequest request, List<SequencedEntry> entries) {
+        return readFromLeader(SequencerProtocol.GET_PRODUCER, request).thenCompose(page -> {
+            entries.addAll(page.entries());
+            long endSequence = page.entries().isEmpty()
+                    ? Long.MAX_VALUE
+                    : page.entries().getLast().entry().getLastSequence();
+            return endSequence >= Math.min(request.toSequence(), page.lastSequence())
+                    ? completedFuture(new ProducerHistory(page.lastSequence(), entries))
+                    : readProducerPages(
+                            new ProducerRequest(request.producer(), endSequence + 1, request.toSequence()), entries);
+        });
     }
 
     private void startStrictRead() {

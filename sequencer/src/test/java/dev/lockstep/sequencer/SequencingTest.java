@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SequencingTest {
@@ -54,6 +55,16 @@ class SequencingTest {
         assertThat(cluster.waitFor(client.fetchRecords(0, 10_000)))
                 .flatMap(TimestampRecord::entries)
                 .isEqualTo(entries);
+    }
+
+    @Test
+    void returnsAProducerHistoryThatSpansManyTimestamps() {
+        IntStream.rangeClosed(1, 100)
+                .forEach(sequence -> cluster.submitEntry(cluster.createEntry("producer", sequence, 1, 0)));
+
+        assertThat(cluster.waitFor(client.getProducer("producer", 3, 98)).entries())
+                .map(sequenced -> sequenced.entry().firstSequence())
+                .isEqualTo(LongStream.rangeClosed(3, 98).boxed().toList());
     }
 
     @Test

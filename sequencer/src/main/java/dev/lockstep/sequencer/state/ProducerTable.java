@@ -42,7 +42,7 @@ final class ProducerTable {
     /** Returns the indexed timestamps at which the inclusive range of sequence numbers may have been applied. */
     LongStream findTimestamps(String name, long fromSequence, long toSequence) {
         Producer producer = producers.get(name);
-        if (producer == null) {
+        if (producer == null || toSequence < 1) {
             return LongStream.empty();
         }
         int endIndex = Math.min(findCeilingIndex(producer.lastSequences, toSequence) + 1, producer.timestamps.size());

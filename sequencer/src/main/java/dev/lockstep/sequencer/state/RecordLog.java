@@ -3,14 +3,20 @@ package dev.lockstep.sequencer.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.transport.rpc.RecordCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -20,11 +26,14 @@ import java.util.zip.InflaterInputStream;
 /** The retained timestamp records. They are kept compressed, and without their catalogs' bytes. */
 final class RecordLog {
     private static final RecordCodec<TimestampRecord> CODEC = RecordCodec.of(TimestampRecord.class);
+    private static final int MAX_DECODED_RECORD_COUNT = 1_024;
 
     /** {@code oldestBlobMillis} is the creation uptime of the oldest blob that the record references. */
     record StoredRecord(long timestamp, long uptimeMillis, long oldestBlobMillis, byte[] compressed) {}
 
     private final NavigableMap<Long, StoredRecord> records = new TreeMap<>();
+    private final LinkedHashMap<Long, Map<String, List<SequencedEntry>>> decodedRecords =
+            new LinkedHashMap<>(16, 0.75f, true);
     private long truncatedTimestamp;
     private long sizeBytes;
 
@@ -65,8 +74,14 @@ final class RecordLog {
         return Iterators.transform(records.tailMap(timestamp, false).values().iterator(), RecordLog::decodeRecord);
     }
 
-    TimestampRecord readRecord(long timestamp) {
-        return decodeRecord(requireNonNull(records.get(timestamp)));
+    /** Returns the entries of {@code producer} in a retained record. A storm of retries decodes each record only once. */
+    List<SequencedEntry> readEntries(long timestamp, String producer) {
+        Map<String, List<SequencedEntry>> entriesByProducer =
+                decodedRecords.computeIfAbsent(timestamp, this::decodeEntries);
+        if (decodedRecords.size() > MAX_DECODED_RECORD_COUNT) {
+            decodedRecords.pollFirstEntry();
+        }
+        return entriesByProducer.getOrDefault(producer, List.of());
     }
 
     long getOldestBlobMillis() {
@@ -89,6 +104,21 @@ final class RecordLog {
             truncatedTimestamp = stored.timestamp();
             sizeBytes -= stored.compressed().length;
         }
+    }
+
+    private Map<String, List<SequencedEntry>> decodeEntries(long timestamp) {
+        Map<String, List<SequencedEntry>> entriesByProducer = new HashMap<>();
+        int firstIndex = 0;
+        for (InputEntry entry :
+                decodeRecord(requireNonNull(records.get(timestamp))).entries()) {
+            if (entry.producer() != null) {
+                entriesByProducer
+                        .computeIfAbsent(entry.producer(), _ -> new ArrayList<>())
+                        .add(new SequencedEntry(timestamp, firstIndex, entry));
+            }
+            firstIndex += entry.getAppliedCount();
+        }
+        return entriesByProducer;
     }
 
     private static TimestampRecord decodeRecord(StoredRecord stored) {

@@ -6,7 +6,6 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogView;
-import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.StoredCatalog;
@@ -42,6 +41,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private static final long MAX_UPTIME_STEP_MILLIS = 250;
     private static final int SNAPSHOT_PAGE_SIZE = 1_024;
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
+    private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
     private static final int ESTIMATED_ENTRY_BYTES = 100;
 
     private long firstTimestamp;
@@ -122,22 +122,17 @@ public final class SequencerState implements ReplicatedStateMachine {
         return result;
     }
 
+    /** Returns the first of the entries in the range: those of a bounded number of timestamps. */
     public ProducerHistory readProducer(String producer, long fromSequence, long toSequence) {
-        List<SequencedEntry> found = new ArrayList<>();
-        producers
+        List<SequencedEntry> found = producers
                 .findTimestamps(producer, fromSequence, toSequence)
                 .filter(timestamp -> timestamp > records.getTruncatedTimestamp())
-                .forEach(timestamp -> {
-                    int firstIndex = 0;
-                    for (InputEntry entry : records.readRecord(timestamp).entries()) {
-                        if (producer.equals(entry.producer())
-                                && entry.getFirstAppliedSequence() <= toSequence
-                                && entry.getLastSequence() >= fromSequence) {
-                            found.add(new SequencedEntry(timestamp, firstIndex, entry));
-                        }
-                        firstIndex += entry.getAppliedCount();
-                    }
-                });
+                .limit(MAX_HISTORY_TIMESTAMP_COUNT)
+                .mapToObj(timestamp -> records.readEntries(timestamp, producer))
+                .flatMap(List::stream)
+                .filter(sequenced -> sequenced.entry().getFirstAppliedSequence() <= toSequence
+                        && sequenced.entry().getLastSequence() >= fromSequence)
+                .toList();
         return new ProducerHistory(producers.getLastSequence(producer), found);
     }
 
