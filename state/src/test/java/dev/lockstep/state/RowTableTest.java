@@ -8,6 +8,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,24 @@ class RowTableTest {
                 assertThat(smallBudget.getSpilledBytes()).isGreaterThan(3 * limitBytes);
             }
             assertThat(smallBudget.getSpilledBytes()).isZero();
+        }
+    }
+
+    @Test
+    void keepsRowsIntactWhenAnIndexDisplacesThem(@TempDir Path directory) {
+        long limitBytes = 64 << 20;
+        try (MemoryBudget smallBudget = MemoryBudget.create(limitBytes, directory);
+                StateStore smallStore = new StateStore(pool, smallBudget)) {
+            RowTable table = smallStore.openTable("t", TableLayout.of(1, 3));
+            long[][] keys = {LongStream.range(0, 2_000_000).toArray()};
+            int[] rows = new int[keys[0].length];
+            table.findOrInsertAll(keys, rows.length, rows);
+            int[] found = new int[rows.length];
+            table.findAll(keys, rows.length, found);
+
+            assertThat(Arrays.mismatch(found, rows)).isEqualTo(-1);
+            assertThat(smallBudget.getSpilledBytes()).isPositive();
+            assertThat(smallBudget.getResidentBytes()).isLessThanOrEqualTo(limitBytes);
         }
     }
 

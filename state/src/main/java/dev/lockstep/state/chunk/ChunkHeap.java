@@ -2,6 +2,7 @@ package dev.lockstep.state.chunk;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Region;
+import dev.lockstep.state.memory.Residency;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Map;
@@ -49,7 +50,7 @@ final class ChunkHeap {
             return address;
         }
         if (current == null || current.usedBytes + chunkBytes > current.region.getCapacityBytes()) {
-            current = new Extent(allocator.reserveRegion(Math.max(REGION_BYTES, chunkBytes), true));
+            current = new Extent(allocator.reserveRegion(Math.max(REGION_BYTES, chunkBytes), Residency.COLD));
             extentByAddress.put(current.region.getAddress(), current);
         }
         current.usedBytes += chunkBytes;

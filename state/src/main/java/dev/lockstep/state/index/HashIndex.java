@@ -3,6 +3,7 @@ package dev.lockstep.state.index;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.Region;
+import dev.lockstep.state.memory.Residency;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -32,7 +33,6 @@ public final class HashIndex {
     private int directoryBits;
     private int slotBits = MIN_SLOT_BITS;
     private int partitionCount = 1;
-    private boolean isSpilled;
 
     /** The slots of the hashes that share their top {@code depth} bits. */
     private static final class Partition {
@@ -120,7 +120,7 @@ public final class HashIndex {
             int slot = Math.min(getHomeSlot(hashes[index], getDepth(entry)), lastWindowSlot);
             addresses[index] = getAddress(entry) + (long) slot * Long.BYTES;
         }
-        if (isSpilled && readAhead.shouldReadAhead(buffers, count)) {
+        if (slotBits == MAX_SLOT_BITS && allocator.hasSpilled() && readAhead.shouldReadAhead(buffers, count)) {
             startReads(hashes, addresses, count);
         }
         if (getSizeBytes() >= ProbeBuffers.MIN_PREFETCH_BYTES) {
@@ -293,10 +293,9 @@ public final class HashIndex {
 
     private void createPartition(int prefix, int depth) {
         long sizeBytes = (long) Long.BYTES << slotBits;
-        Region region = slotBits == MAX_SLOT_BITS ? allocator.reserveRegion(sizeBytes, false) : null;
+        Region region = slotBits == MAX_SLOT_BITS ? allocator.reserveRegion(sizeBytes, Residency.HOT) : null;
         if (region != null) {
             region.commit(sizeBytes);
-            isSpilled |= region.isSpilled();
         }
         long address = region == null ? allocator.allocate(sizeBytes) : region.getAddress();
         Partition partition = new Partition(address, region, depth, getCapacity(prefix));

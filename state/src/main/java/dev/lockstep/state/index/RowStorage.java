@@ -3,6 +3,7 @@ package dev.lockstep.state.index;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.Region;
+import dev.lockstep.state.memory.Residency;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ public final class RowStorage {
     private static final int REGION_SHIFT = 18;
     private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
     private static final long MAX_SMALL_BYTES = 1 << 20;
+    private static final long MAX_HOT_BYTES = 32 << 20;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int INITIAL_CAPACITY = 4;
 
@@ -29,7 +31,6 @@ public final class RowStorage {
     private long[] baseAddresses;
     private int capacity = INITIAL_CAPACITY;
     private int rowLimit;
-    private boolean isSpilled;
 
     public RowStorage(Allocator allocator, int wordCount) {
         this.allocator = allocator;
@@ -111,7 +112,7 @@ public final class RowStorage {
         if (getSizeBytes() < ProbeBuffers.MIN_PREFETCH_BYTES) {
             return;
         }
-        if (isSpilled && readAhead.shouldReadAhead(buffers, to - from)) {
+        if (!regions.isEmpty() && allocator.hasSpilled() && readAhead.shouldReadAhead(buffers, to - from)) {
             startReads(rows, from, to);
         }
         if (CACHE_LINE_BYTES % rowBytes == 0) {
@@ -162,7 +163,8 @@ public final class RowStorage {
     }
 
     private void addRegion() {
-        Region region = allocator.reserveRegion(REGION_ROW_COUNT * rowBytes, false);
+        boolean isHot = regions.isEmpty() && REGION_ROW_COUNT * rowBytes <= MAX_HOT_BYTES;
+        Region region = allocator.reserveRegion(REGION_ROW_COUNT * rowBytes, isHot ? Residency.HOT : Residency.WARM);
         regions.add(region);
         baseAddresses = Arrays.copyOf(baseAddresses, regions.size());
         baseAddresses[regions.size() - 1] = region.getAddress();
@@ -171,7 +173,6 @@ public final class RowStorage {
     private void commitHugePage() {
         Region region = regions.getLast();
         region.commit(region.getCommittedBytes() + Allocator.HUGE_PAGE_BYTES);
-        isSpilled |= region.isSpilled();
         capacity = Math.toIntExact((regions.size() - 1L) * REGION_ROW_COUNT + region.getCommittedBytes() / rowBytes);
     }
 }

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -22,6 +24,7 @@ public final class Allocator implements AutoCloseable {
     private final MemoryBudget budget;
     private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
     private final Set<Region> regions = new HashSet<>();
+    private final SequencedSet<Region> displaceableRegions = new LinkedHashSet<>();
     private final LongLinkedOpenHashSet freeBlocks = new LongLinkedOpenHashSet();
     private final Long2IntOpenHashMap usedBlockCountByPage = new Long2IntOpenHashMap();
 
@@ -48,6 +51,7 @@ public final class Allocator implements AutoCloseable {
     /** Returns {@link #BLOCK_BYTES} of uninitialized memory. */
     public long allocateBlock() {
         if (freeBlocks.isEmpty()) {
+            makeRoom();
             long page = allocate(HUGE_PAGE_BYTES);
             budget.addUndoBytes(HUGE_PAGE_BYTES);
             for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += BLOCK_BYTES) {
@@ -73,17 +77,36 @@ public final class Allocator implements AutoCloseable {
         }
     }
 
-    /** Reserves a region. A cold one is rarely read, and spills long before the budget is exhausted. */
-    public Region reserveRegion(long capacityBytes, boolean isCold) {
-        Region region = new Region(budget, capacityBytes, isCold);
+    public Region reserveRegion(long capacityBytes, Residency residency) {
+        Region region = new Region(this, budget, capacityBytes, residency);
         regions.add(region);
+        if (residency == Residency.WARM) {
+            displaceableRegions.add(region);
+        }
         return region;
     }
 
     public void freeRegion(Region region) {
         if (regions.remove(region)) {
+            displaceableRegions.remove(region);
             region.unmap();
         }
+    }
+
+    /** Returns whether any memory under the same budget is in the spill file. */
+    public boolean hasSpilled() {
+        return budget.getSpilledBytes() > 0;
+    }
+
+    /** Returns whether the budget has room for a hot page, after spilling a warm one if need be. */
+    boolean makeRoom() {
+        if (budget.hasRoom(Residency.HOT)) {
+            return true;
+        }
+        while (!displaceableRegions.isEmpty() && !displaceableRegions.getFirst().trySpillPage()) {
+            displaceableRegions.removeFirst();
+        }
+        return !displaceableRegions.isEmpty();
     }
 
     @Override
@@ -92,6 +115,7 @@ public final class Allocator implements AutoCloseable {
         sizeByAddress.clear();
         regions.forEach(Region::unmap);
         regions.clear();
+        displaceableRegions.clear();
         freeBlocks.clear();
         budget.addUndoBytes(-usedBlockCountByPage.size() * HUGE_PAGE_BYTES);
         usedBlockCountByPage.clear();

@@ -2,6 +2,7 @@ package dev.lockstep.state.memory;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The limit on one node's native state memory, shared by its shards. Rows and indexes beyond it are backed by a file,
+ * The limit on one node's native state memory, shared by its shards. Rows, and then indexes, beyond it are backed by a file,
  * whose pages the kernel caches and evicts. Small tables and undo logs count towards the limit but never spill.
  * Thread-safe.
  */
@@ -79,41 +80,40 @@ public final class MemoryBudget implements AutoCloseable {
         residentBytes.addAndGet(deltaBytes);
     }
 
-    /** Accounts for the unused huge page at {@code address}; returns its spill file offset, or -1 if in memory. */
-    long commitExtent(long address, boolean isCold) {
-        boolean isExhausted = residentBytes.get() + Libc.HUGE_PAGE_BYTES > limitBytes
-                || (isCold && residentColdBytes.get() >= limitBytes / COLD_DIVISOR);
-        if (spillFile != null && isExhausted) {
-            try {
-                long offset = spillFile.mapExtent(address);
-                spilledBytes.addAndGet(Libc.HUGE_PAGE_BYTES);
-                hasSpillFailed.set(false);
-                return offset;
-            } catch (UncheckedIOException failure) {
-                // A step cannot be refused, and a restart would meet the same disk.
-                if (!hasSpillFailed.getAndSet(true)) {
-                    LOGGER.warn("Exceeding the memory budget of limitBytes={}: {}", limitBytes, failure.getMessage());
-                }
+    /** Returns whether one more huge page may stay in memory. */
+    boolean hasRoom(Residency residency) {
+        return residentBytes.get() + Libc.HUGE_PAGE_BYTES <= limitBytes
+                && (residency != Residency.COLD || residentColdBytes.get() < limitBytes / COLD_DIVISOR);
+    }
+
+    /**
+     * Backs the huge page at {@code address} by the spill file, and returns its offset there. If the disk is full it
+     * returns -1 and the budget is exceeded, because a step cannot be refused and a restart would meet the same disk.
+     */
+    long trySpillPage(long address, boolean hasContent) {
+        try {
+            long offset = Objects.requireNonNull(spillFile).mapExtent(address, hasContent);
+            spilledBytes.addAndGet(Libc.HUGE_PAGE_BYTES);
+            hasSpillFailed.set(false);
+            return offset;
+        } catch (UncheckedIOException failure) {
+            if (!hasSpillFailed.getAndSet(true)) {
+                LOGGER.warn("Exceeding the memory budget of limitBytes={}: {}", limitBytes, failure.getMessage());
             }
-        }
-        addResidentExtents(1, isCold);
-        return -1;
-    }
-
-    /** Reverses {@link #commitExtent} after the page is unmapped. */
-    void releaseExtent(long fileOffset, boolean isCold) {
-        if (spillFile != null && fileOffset >= 0) {
-            spillFile.freeExtent(fileOffset);
-            spilledBytes.addAndGet(-Libc.HUGE_PAGE_BYTES);
-        } else {
-            addResidentExtents(-1, isCold);
+            return -1;
         }
     }
 
-    private void addResidentExtents(int extentCount, boolean isCold) {
-        residentBytes.addAndGet(extentCount * Libc.HUGE_PAGE_BYTES);
-        if (isCold) {
-            residentColdBytes.addAndGet(extentCount * Libc.HUGE_PAGE_BYTES);
+    /** Reverses {@link #trySpillPage} after the page is unmapped. */
+    void freeSpilledPage(long fileOffset) {
+        Objects.requireNonNull(spillFile).freeExtent(fileOffset);
+        spilledBytes.addAndGet(-Libc.HUGE_PAGE_BYTES);
+    }
+
+    void addResidentPages(int pageCount, Residency residency) {
+        residentBytes.addAndGet(pageCount * Libc.HUGE_PAGE_BYTES);
+        if (residency == Residency.COLD) {
+            residentColdBytes.addAndGet(pageCount * Libc.HUGE_PAGE_BYTES);
         }
     }
 

@@ -36,10 +36,10 @@ final class SpillFile implements AutoCloseable {
         }
     }
 
-    /** Backs the huge page at {@code address} with a zeroed extent, and returns the extent's offset. */
-    long mapExtent(long address) {
+    /** Backs the huge page at {@code address} with an extent, zeroed or with the page's content, and returns the extent's offset. */
+    long mapExtent(long address, boolean hasContent) {
         long offset = takeOffset();
-        writeZeros(offset);
+        writeExtent(offset, address, hasContent);
         Libc.mapFile(address, Libc.HUGE_PAGE_BYTES, fileDescriptor, offset);
         return offset;
     }
@@ -57,12 +57,14 @@ final class SpillFile implements AutoCloseable {
     }
 
     /** Allocates the disk blocks, so that a full disk is an exception here rather than a signal at a later store. */
-    private void writeZeros(long offset) {
-        ByteBuffer zeros = ByteBuffer.allocate(WRITE_BYTES);
+    private void writeExtent(long offset, long address, boolean hasContent) {
+        byte[] zeros = new byte[WRITE_BYTES];
         try {
-            long end = offset + Libc.HUGE_PAGE_BYTES;
-            for (long position = offset; position < end; ) {
-                position += channel.write(zeros.clear().limit((int) Math.min(WRITE_BYTES, end - position)), position);
+            for (long start = 0; start < Libc.HUGE_PAGE_BYTES; start += WRITE_BYTES) {
+                ByteBuffer page = ByteBuffer.wrap(hasContent ? Memory.getBytes(address + start, WRITE_BYTES) : zeros);
+                while (page.hasRemaining()) {
+                    channel.write(page, offset + start + page.position());
+                }
             }
         } catch (IOException cause) {
             freeExtent(offset);
