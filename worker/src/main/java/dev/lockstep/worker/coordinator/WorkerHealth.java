@@ -11,6 +11,7 @@ import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,14 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's failure detector: classifies the workers from their heartbeats at each {@link #refresh}. */
 final class WorkerHealth {
-    /** A replica that trails the fastest by no more than this can take over without a noticeable stall. */
+    /** A replica that trails the frontier by no more than this can take over without a noticeable stall. */
     private static final long CAUGHT_UP_LAG_MILLIS = 400;
 
-    /** A replica that trails the fastest by more than this is not merely sampled at a bad moment. */
+    /** A replica that trails the frontier by more than this is not merely sampled at a bad moment. */
     private static final long BEHIND_LAG_MILLIS = 3_000;
 
-    /** Lag changes a step at a time, and heartbeats sample it at different moments; under overload, steps are long. */
-    private static final int STEP_TOLERANCE = 4;
+    private static final int NOISE_STEP_COUNT = 4;
 
     private static final int RESPONSIVE_INTERVALS = 5;
     private static final long QUARANTINE_MILLIS = 600_000;
@@ -48,8 +48,8 @@ final class WorkerHealth {
     private long lastRefreshMillis;
     private long lastArrivalMillis;
     private long failureTimeoutMillis;
-    private long minLagMillis;
-    private long stepMillis;
+    private long frontierLagMillis;
+    private long lagNoiseMillis;
 
     WorkerHealth(Clock clock, CoordinatorConfiguration configuration) {
         this.clock = clock;
@@ -87,6 +87,7 @@ final class WorkerHealth {
         }
         quarantineExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
         if (topology.serving() != null) {
+            measureLag(topology.serving());
             detectStragglers(topology.serving(), nowMillis);
         }
     }
@@ -161,18 +162,28 @@ final class WorkerHealth {
         return replica != null
                 && replica.phase() == Phase.RUNNING
                 && replica.lagMillis() != Long.MAX_VALUE
-                && replica.lagMillis() - minLagMillis <= toleranceMillis + STEP_TOLERANCE * stepMillis;
+                && replica.lagMillis() - frontierLagMillis <= toleranceMillis + lagNoiseMillis;
+    }
+
+    /**
+     * Lag changes a step at a time and heartbeats sample it at different moments, so where steps are long, as under
+     * overload or on a large cluster, even the replicas at the frontier report different lags.
+     */
+    private void measureLag(Layout layout) {
+        List<ReplicaStatus> running = getReplicas(layout)
+                .filter(replica -> replica.phase() == Phase.RUNNING && replica.lagMillis() != Long.MAX_VALUE)
+                .sorted(Comparator.comparingLong(ReplicaStatus::lagMillis))
+                .toList();
+        frontierLagMillis =
+                running.isEmpty() ? 0 : running.get((running.size() - 1) / 3).lagMillis();
+        long stepMillis =
+                running.stream().mapToLong(ReplicaStatus::activeMicros).min().orElse(0) / 1_000;
+        lagNoiseMillis = NOISE_STEP_COUNT * stepMillis + Math.min(2 * frontierLagMillis, BEHIND_LAG_MILLIS);
     }
 
     /** A straggler is behind, and no closer than a timeout earlier; a replica that is catching up gets closer. */
     private void detectStragglers(Layout layout, long nowMillis) {
-        List<ReplicaStatus> running = getReplicas(layout)
-                .filter(replica -> replica.phase() == Phase.RUNNING)
-                .toList();
-        minLagMillis =
-                running.stream().mapToLong(ReplicaStatus::lagMillis).min().orElse(0);
-        stepMillis =
-                running.stream().mapToLong(ReplicaStatus::activeMicros).min().orElse(0) / 1_000;
+
         for (Address worker : layout.getWorkers()) {
             ReplicaStatus replica = findReplica(layout, worker);
             if (replica == null || replica.phase() != Phase.RUNNING || isKeepingUp(layout, worker)) {
@@ -182,7 +193,7 @@ final class WorkerHealth {
                 }
                 continue;
             }
-            LagSample current = new LagSample(nowMillis, replica.lagMillis() - minLagMillis);
+            LagSample current = new LagSample(nowMillis, replica.lagMillis() - frontierLagMillis);
             LagSample since = fallingBehindSince.computeIfAbsent(worker, _ -> current);
             if (nowMillis - since.timeMillis >= configuration.stragglerTimeout().toMillis()) {
                 fallingBehindSince.put(worker, current);

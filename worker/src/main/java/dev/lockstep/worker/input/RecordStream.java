@@ -82,7 +82,7 @@ public final class RecordStream implements AutoCloseable {
 
     /** Returns by how much {@code timestamp} trails the newest record, or the maximum if that is unknown. */
     public long getLagMillis(long timestamp) {
-        return isLatestKnown ? latestTimestamp - timestamp : Long.MAX_VALUE;
+        return isLatestKnown && timestamp > 0 ? latestTimestamp - timestamp : Long.MAX_VALUE;
     }
 
     public void handleRecord(TimestampRecord record) {
