@@ -3,8 +3,12 @@ package dev.lockstep.change;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive transactions of one producer in encoded form, or one chunk of a large transaction, which looks like a
@@ -36,6 +40,33 @@ public final class ChangeSegment {
 
     public static ChangeSegment wrap(byte[] bytes, int offset, int length) {
         return new ChangeSegment(bytes, offset, length);
+    }
+
+    /** Returns one segment with the transactions of all, or null if one is malformed or they exceed its limits. */
+    public static @Nullable ChangeSegment tryConcatenate(List<ChangeSegment> segments) {
+        ChangeList changes = new ChangeList();
+        ColumnCodec codec = new ColumnCodec();
+        ValuePool pool = new ValuePool();
+        LongArrayList sizes = new LongArrayList();
+        try {
+            for (ChangeSegment segment : segments) {
+                int[] starts = segment.appendTo(changes, codec, pool);
+                for (int index = 1; index < starts.length; index++) {
+                    sizes.add(starts[index] - starts[index - 1]);
+                }
+                long wordCount = changes.getGroups().stream()
+                        .mapToLong(group -> (long) group.words().getRowCount()
+                                * group.shape().getWordCount())
+                        .sum();
+                if (Math.max(sizes.size(), changes.getChangeCount()) > ChangeList.MAX_CHANGE_COUNT
+                        || wordCount > ChangeList.MAX_WORD_COUNT) {
+                    return null;
+                }
+            }
+        } catch (LockstepException _) {
+            return null;
+        }
+        return encode(sizes.toLongArray(), changes, codec, pool);
     }
 
     static ChangeSegment encode(long[] transactionSizes, ChangeList changes, ColumnCodec codec, ValuePool pool) {

@@ -6,9 +6,6 @@ import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -21,28 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class ProducerChannel implements Connection.Handler {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
 
-    /** Whole transactions in one segment, or one transaction in several; a future for each transaction. */
-    private static final class Submission {
-        final List<Message.Append> messages;
-        final List<CompletableFuture<Commit>> commits;
-        final long sizeBytes;
-        int acknowledgedCount;
-
-        Submission(List<Message.Append> messages, List<CompletableFuture<Commit>> commits) {
-            this.messages = messages;
-            this.commits = commits;
-            this.sizeBytes = messages.stream()
-                    .mapToLong(message -> message.segment().length)
-                    .sum();
-        }
-    }
+    /** A producer stays through a stall of the whole cluster, since every failover repeats work. */
+    private static final long STALL_TIMEOUT_MILLIS = 5000;
 
     private final String producerId;
     private final LongConsumer timestampObserver;
     private final EventLoop eventLoop;
     private final Connection connection;
-    private final Deque<Submission> submissions = new ArrayDeque<>();
-    private final List<Message.Append> openChunks = new ArrayList<>();
+    private final SendWindow window;
     private final Object capacityMonitor = new Object();
     /** The sequence number of the oldest submission's first transaction. */
     private long firstSequence;
@@ -56,6 +39,7 @@ final class ProducerChannel implements Connection.Handler {
         this.timestampObserver = timestampObserver;
         this.eventLoop = connector.selectEventLoop();
         this.connection = new Connection(connector, eventLoop, this);
+        this.window = new SendWindow(connection::send);
         eventLoop.execute(connection::open);
     }
 
@@ -95,27 +79,21 @@ final class ProducerChannel implements Connection.Handler {
 
     /** Sends a chunk of a transaction that a later segment completes. */
     void sendChunk(byte[] segment) {
-        eventLoop.execute(() -> appendSegment(new Message.Append(true, segment)));
+        eventLoop.execute(() -> {
+            window.addChunk(segment, List.of());
+            sendWaiting();
+        });
     }
 
     void discardChunks() {
-        eventLoop.execute(() -> {
-            openChunks.clear();
-            connection.send(new Message.Rollback());
-        });
+        eventLoop.execute(window::discardOpenSubmission);
     }
 
     void sendSegment(byte[] segment, List<CompletableFuture<Commit>> commits) {
         addUnacknowledgedBytes(segment.length);
         eventLoop.execute(() -> {
-            appendSegment(new Message.Append(false, segment));
-            Submission submission = new Submission(List.copyOf(openChunks), commits);
-            openChunks.clear();
-            submissions.add(submission);
-            addUnacknowledgedBytes(submission.sizeBytes - segment.length);
-            if (failure != null) {
-                failSubmissions(failure);
-            }
+            addUnacknowledgedBytes(window.addChunk(segment, commits).sizeBytes - segment.length);
+            sendWaiting();
         });
     }
 
@@ -126,9 +104,12 @@ final class ProducerChannel implements Connection.Handler {
         });
     }
 
-    private void appendSegment(Message.Append message) {
-        openChunks.add(message);
-        connection.send(message);
+    private void sendWaiting() {
+        if (failure != null) {
+            failSubmissions(failure);
+        } else if (connection.isOpen()) {
+            window.sendWaiting();
+        }
     }
 
     private void addUnacknowledgedBytes(long byteCount) {
@@ -141,16 +122,18 @@ final class ProducerChannel implements Connection.Handler {
     @Override
     public void handleOpen() {
         connection.send(new Message.OpenProducer(producerId, firstSequence));
-        for (Submission submission : submissions) {
-            submission.acknowledgedCount = 0;
-            submission.messages.forEach(connection::send);
-        }
-        openChunks.forEach(connection::send);
+        window.rewind();
+        window.sendWaiting();
+    }
+
+    @Override
+    public long getStallTimeoutMillis() {
+        return STALL_TIMEOUT_MILLIS;
     }
 
     @Override
     public void handleMessage(Message message) {
-        Submission oldest = submissions.peek();
+        SendWindow.Submission oldest = window.findOldestInFlight();
         if (oldest == null || !(message instanceof Message.Acknowledgment acknowledgment)) {
             throw Connection.createUnexpectedMessageError(message);
         }
@@ -164,9 +147,10 @@ final class ProducerChannel implements Connection.Handler {
                             firstSequence + index, acknowledgment.timestamp(), acknowledgment.firstIndex() + offset));
         }
         if (oldest.acknowledgedCount == oldest.commits.size()) {
-            submissions.remove();
+            window.removeOldestInFlight();
             firstSequence += oldest.commits.size();
             addUnacknowledgedBytes(-oldest.sizeBytes);
+            sendWaiting();
         }
     }
 
@@ -181,9 +165,9 @@ final class ProducerChannel implements Connection.Handler {
 
     private void failSubmissions(LockstepException cause) {
         failure = cause;
-        for (Submission submission; (submission = submissions.poll()) != null; ) {
+        for (SendWindow.Submission submission : window.removeAll()) {
             submission.commits.forEach(commit -> commit.completeExceptionally(cause));
-            addUnacknowledgedBytes(-submission.sizeBytes);
+            addUnacknowledgedBytes(submission.commits.isEmpty() ? 0 : -submission.sizeBytes);
         }
     }
 }

@@ -3,6 +3,9 @@ package dev.lockstep.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
@@ -22,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -138,6 +143,36 @@ class JavaClientTest {
         assertThat(timestamps).isSorted().doesNotHaveDuplicates();
         assertThat(commits.stream().map(CompletableFuture::join))
                 .isSortedAccordingTo(Comparator.comparingLong(Commit::timestamp).thenComparingInt(Commit::index));
+    }
+
+    @Test
+    void mergesTheSegmentsThatWaitDuringAStall() throws IOException {
+        client.execute("INSERT INTO %s VALUES (1, 0)".formatted(tableName));
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        new ChangeDraft(table, builder)
+                .putWord(ChangeDraft.Role.KEY, 0, 1)
+                .putWord(ChangeDraft.Role.ADDEND, 1, 1)
+                .appendUpdate();
+        ChangeSegment segment = builder.buildChunk();
+        try (TcpProxy proxy = new TcpProxy(cluster.servers.getFirst().getClientPort());
+                LockstepClient remote =
+                        TestCluster.connect(Gateway.SUPERUSER_NAME, TestCluster.PASSWORD, proxy.getPort());
+                Producer producer = remote.createProducer(tableName)) {
+            proxy.pause();
+            List<CompletableFuture<Commit>> commits = Stream.generate(
+                            () -> producer.submitSegment(segment).getFirst())
+                    .limit(5000)
+                    .toList();
+            proxy.resume();
+
+            assertThat(commits.stream().map(commit -> commit.join().sequence()))
+                    .containsExactlyElementsOf(
+                            LongStream.rangeClosed(1, 5000).boxed().toList());
+            assertThat(commits.stream().map(commit -> commit.join().timestamp()).distinct())
+                    .as("5,000 segments would need 79 windows")
+                    .hasSizeLessThan(70);
+        }
+        assertThat(queryTotal()).containsExactly(1L, new BigDecimal("50.00"));
     }
 
     private void addIncrements(Producer producer, List<CompletableFuture<Commit>> commits) {

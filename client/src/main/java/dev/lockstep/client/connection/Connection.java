@@ -14,22 +14,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated connection to some gateway, which moves to another when its gateway closes, falls silent or stops
- * publishing timestamps. The timeouts double with each consecutive failure. Confined to one event loop.
+ * publishing timestamps. Confined to one event loop.
  */
 public final class Connection {
-    /** Above the longest gap between a gateway's heartbeats. */
-    private static final long SILENCE_TIMEOUT_MILLIS = 550;
     /** Above a sequencer election, during which every gateway stalls alike. */
     private static final long STALL_TIMEOUT_MILLIS = 1000;
-
-    private static final int MAX_TIMEOUT_DOUBLINGS = 5;
-    private static final long BASE_BACKOFF_MILLIS = 25;
 
     /** The protocol that runs on the connection. */
     public interface Handler {
@@ -42,6 +36,11 @@ public final class Connection {
         /** Reports a lost connection or failed attempt. Another attempt follows if the cause is retryable. */
         void handleDisconnect(LockstepException cause);
 
+        /** Returns how long a responsive gateway may publish no timestamp before the connection tries another. */
+        default long getStallTimeoutMillis() {
+            return STALL_TIMEOUT_MILLIS;
+        }
+
         /** Returns whether leaving a responsive gateway loses nothing that cannot be repeated. */
         default boolean isRepeatable() {
             return true;
@@ -51,8 +50,8 @@ public final class Connection {
     private final Connector connector;
     private final EventLoop eventLoop;
     private final Handler handler;
+    private final FailureDetector detector = new FailureDetector();
     private @Nullable Attempt attempt;
-    private int failureCount;
     private boolean isReading = true;
     private boolean isClosed;
 
@@ -88,9 +87,9 @@ public final class Connection {
         }
     }
 
-    /** Resets the timeouts and the backoff, because the gateway has done useful work. */
+    /** Notes that the gateway has done useful work. */
     public void recordProgress() {
-        failureCount = 0;
+        detector.recordProgress();
     }
 
     public void setReading(boolean isReading) {
@@ -107,14 +106,12 @@ public final class Connection {
         }
     }
 
-    private long scaleByFailures(long millis) {
-        return millis << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+    private boolean canFailOver() {
+        return connector.getGatewayCount() > 1 && handler.isRepeatable();
     }
 
     private void scheduleAttempt() {
-        long delayMillis = failureCount < connector.getGatewayCount()
-                ? 0
-                : ThreadLocalRandom.current().nextLong(scaleByFailures(BASE_BACKOFF_MILLIS));
+        long delayMillis = detector.drawBackoffMillis(connector.getGatewayCount());
         if (!eventLoop.isShuttingDown()) {
             eventLoop.schedule(this::open, delayMillis, TimeUnit.MILLISECONDS);
         }
@@ -125,7 +122,6 @@ public final class Connection {
         private final InetSocketAddress gateway;
         private ScramClient.@Nullable Exchange authentication = connector.startAuthentication();
         private @Nullable Channel channel;
-        private long silenceMillis;
 
         Attempt(InetSocketAddress gateway) {
             this.gateway = gateway;
@@ -183,23 +179,20 @@ public final class Connection {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            silenceMillis = 0;
+            if (attempt == this) {
+                detector.recordInput();
+            }
         }
 
         private void checkSilence() {
-            silenceMillis = isReading || authentication != null ? silenceMillis + Ticker.TICK_MILLIS : 0;
-            long timeoutMillis = connector.getGatewayCount() > 1 && handler.isRepeatable()
-                    ? scaleByFailures(SILENCE_TIMEOUT_MILLIS)
-                    : SILENCE_TIMEOUT_MILLIS << MAX_TIMEOUT_DOUBLINGS;
-            if (silenceMillis > timeoutMillis) {
-                failUnavailable("sent nothing for " + silenceMillis + " ms");
+            detector.recordTick(isReading || authentication != null);
+            if (detector.isSilent(canFailOver())) {
+                failUnavailable("sent nothing for " + detector.getSilenceMillis() + " ms");
             }
         }
 
         private void checkStall(long stallMillis) {
-            if (stallMillis > scaleByFailures(STALL_TIMEOUT_MILLIS)
-                    && connector.getGatewayCount() > 1
-                    && handler.isRepeatable()) {
+            if (stallMillis > detector.scaleByFailures(handler.getStallTimeoutMillis()) && canFailOver()) {
                 failUnavailable("published no timestamp for " + stallMillis + " ms");
             }
         }
@@ -226,7 +219,7 @@ public final class Connection {
             abandon();
             if (cause.getCode().isRetryable()) {
                 connector.recordFailure(gateway);
-                failureCount++;
+                detector.recordFailure();
                 scheduleAttempt();
             }
             handler.handleDisconnect(cause);

@@ -39,7 +39,7 @@ public final class IngestService {
         this.sequencer = sequencer;
         this.catalogs = catalogs;
         this.blobWriter = new BlobWriter(environment, sequencer.getLogClient());
-        this.retryVerifier = new RetryVerifier(environment, sequencer);
+        this.retryVerifier = new RetryVerifier(environment, sequencer.getLogClient());
         this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
         this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
     }
@@ -67,6 +67,10 @@ public final class IngestService {
     /** Returns the number of transactions that this gateway has saved since it started. */
     public long getTransactionCount() {
         return (long) transactionCounter.count();
+    }
+
+    CompletableFuture<ProducerHistory> fetchHistory(String producerId, long fromSequence, long toSequence) {
+        return sequencer.getProducer(producerId, fromSequence, toSequence);
     }
 
     boolean isAccepting() {

@@ -7,7 +7,8 @@ import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
-import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.SequencedEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,13 +34,16 @@ public final class IngestStream {
     /** Bounds the number of tiny entries in the window too. */
     private static final long ENTRY_OVERHEAD_BYTES = 512;
 
-    private static final int MAX_CONCURRENT_VERIFICATIONS = 64;
+    private static final int MAX_VERIFIED_ENTRY_COUNT = 64;
 
     private final IngestService service;
     private final @Nullable String producerId;
     private final CommitListener listener;
     private final Deque<PendingEntry> entries = new ArrayDeque<>();
     private final List<CompletableFuture<Void>> capacityWaiters = new ArrayList<>();
+    /** The applied entries with which retries have yet to be compared. */
+    private final Deque<SequencedEntry> originals = new ArrayDeque<>();
+
     private @Nullable PendingEntry openEntry;
     private long nextSequence;
     private long windowBytes;
@@ -270,29 +274,65 @@ public final class IngestStream {
         }
     }
 
-    /** Verifies the leading entries that an earlier attempt has applied, concurrently, and reports them in order. */
+    /** Verifies the leading entries that an earlier attempt has applied, and reports them in order. */
     private void verifyRetries(String producer) {
-        List<PendingEntry> retries = entries.stream()
-                .takeWhile(entry ->
-                        entry.isWritten() && entry.outcome == null && entry.getNextSequence() <= appliedSequence)
-                .limit(MAX_CONCURRENT_VERIFICATIONS)
-                .toList();
-        if (retries.isEmpty()) {
+        PendingEntry head = entries.getFirst();
+        while (!originals.isEmpty() && originals.getFirst().entry().getLastSequence() < head.getNextSequence()) {
+            originals.remove();
+        }
+        if (originals.isEmpty()) {
+            fetchOriginals(producer, head);
             return;
         }
-        List<CompletableFuture<RetryVerifier.Verdict>> verifications = retries.stream()
-                .map(entry ->
-                        service.retryVerifier.verifyRetry(producer, entry.toInputEntry(producer), appliedSequence))
+        List<SequencedEntry> window =
+                originals.stream().limit(MAX_VERIFIED_ENTRY_COUNT).toList();
+        List<PendingEntry> retries = entries.stream()
+                .takeWhile(entry -> entry.isWritten()
+                        && entry.outcome == null
+                        && entry.getNextSequence() <= window.getLast().entry().getLastSequence())
+                .limit(MAX_VERIFIED_ENTRY_COUNT)
                 .toList();
-        runOperation(retries.getFirst(), Futures.collectAll(verifications), verdicts -> {
-            for (int index = 0; index < retries.size() && entries.peek() == retries.get(index); index++) {
-                RetryVerifier.Verdict verdict = verdicts.get(index);
-                verdict.matches()
-                        .forEach(match ->
-                                acknowledgeHead(match.transactionCount(), match.timestamp(), match.firstIndex()));
-                retries.get(index).failure = verdict.refusal();
-            }
-        });
+        if (!retries.isEmpty()) {
+            List<InputEntry> inputs =
+                    retries.stream().map(entry -> entry.toInputEntry(producer)).toList();
+            List<SequencedEntry> overlapping = window.stream()
+                    .takeWhile(original -> original.entry().getFirstAppliedSequence()
+                            <= inputs.getLast().getLastSequence())
+                    .toList();
+            runOperation(
+                    head,
+                    service.retryVerifier.verifyRetries(inputs, overlapping),
+                    verdicts -> reportVerdicts(retries, verdicts));
+        }
+    }
+
+    /** One request covers all that the stream holds, so that a wave of failovers cannot overload the sequencers. */
+    private void fetchOriginals(String producer, PendingEntry head) {
+        long sequence = head.getNextSequence();
+        runOperation(
+                head,
+                service.fetchHistory(producer, sequence, Math.min(appliedSequence, nextSequence - 1)),
+                history -> {
+                    if (history.entries().isEmpty()
+                            || history.entries().getFirst().entry().getFirstAppliedSequence() > sequence) {
+                        head.failure = LockstepException.format(
+                                ErrorCode.ALREADY_APPLIED,
+                                "producer=%s has applied sequence=%d, and its original reply is no longer kept",
+                                producer,
+                                sequence);
+                    } else {
+                        originals.addAll(history.entries());
+                    }
+                });
+    }
+
+    private void reportVerdicts(List<PendingEntry> retries, List<RetryVerifier.Verdict> verdicts) {
+        for (int index = 0; index < retries.size() && entries.peek() == retries.get(index); index++) {
+            verdicts.get(index)
+                    .matches()
+                    .forEach(match -> acknowledgeHead(match.transactionCount(), match.timestamp(), match.firstIndex()));
+            retries.get(index).failure = verdicts.get(index).refusal();
+        }
     }
 
     private <T> void runOperation(PendingEntry entry, CompletableFuture<T> operation, Consumer<T> handler) {

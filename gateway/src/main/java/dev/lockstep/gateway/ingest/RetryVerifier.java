@@ -5,9 +5,9 @@ import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencedEntry;
-import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.rpc.Futures;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares retried transactions with the originals, both of which are in the log. Confined to the event loop. */
@@ -27,48 +28,40 @@ final class RetryVerifier {
     record Verdict(List<Match> matches, @Nullable LockstepException refusal) {}
 
     private final Environment environment;
-    private final SequencerClient sequencer;
+    private final LogClient log;
     private final Executor hasher;
 
-    RetryVerifier(Environment environment, SequencerClient sequencer) {
+    RetryVerifier(Environment environment, LogClient log) {
         this.environment = environment;
-        this.sequencer = sequencer;
+        this.log = log;
         this.hasher = environment.createComputeExecutor("retry-hash");
     }
 
-    /** Verifies the transactions of retry that are not skipped, through lastSequence, which has been applied. */
-    CompletableFuture<Verdict> verifyRetry(String producerId, InputEntry retry, long lastSequence) {
-        long endSequence = Math.min(lastSequence, retry.getLastSequence());
-        CompletableFuture<long[]> retryHashes = hashEntry(retry);
-        return sequencer
-                .getProducer(producerId, retry.getFirstAppliedSequence(), endSequence)
-                .thenCompose(history -> {
-                    List<CompletableFuture<long[]>> originalHashes = history.entries().stream()
-                            .map(original -> hashEntry(original.entry()))
-                            .toList();
-                    return Futures.collectAll(originalHashes)
-                            .thenCombine(
-                                    retryHashes,
-                                    (originals, hashes) ->
-                                            compareHashes(retry, hashes, endSequence, history.entries(), originals));
-                });
+    /**
+     * Returns a verdict on each retry, as far as the originals reach. Both lists are consecutive, and the originals
+     * include the first retry's first transaction that is not skipped. Each entry is read once.
+     */
+    CompletableFuture<List<Verdict>> verifyRetries(List<InputEntry> retries, List<SequencedEntry> originals) {
+        return Futures.collectAll(retries.stream().map(this::hashEntry).toList())
+                .thenCombine(
+                        Futures.collectAll(originals.stream()
+                                .map(original -> hashEntry(original.entry()))
+                                .toList()),
+                        (retryHashes, originalHashes) -> IntStream.range(0, retries.size())
+                                .mapToObj(index -> compareHashes(
+                                        retries.get(index), retryHashes.get(index), originals, originalHashes))
+                                .toList());
     }
 
     private static Verdict compareHashes(
-            InputEntry retry,
-            long[] retryHashes,
-            long endSequence,
-            List<SequencedEntry> originals,
-            List<long[]> originalHashes) {
+            InputEntry retry, long[] retryHashes, List<SequencedEntry> originals, List<long[]> originalHashes) {
         List<Match> matches = new ArrayList<>();
         long sequence = retry.getFirstAppliedSequence();
-        for (int index = 0;
-                index < originals.size() && originals.get(index).entry().getFirstAppliedSequence() <= sequence;
-                index++) {
+        for (int index = 0; index < originals.size(); index++) {
             SequencedEntry original = originals.get(index);
             InputEntry entry = original.entry();
             long startSequence = sequence;
-            long stopSequence = Math.min(endSequence, entry.getLastSequence());
+            long stopSequence = Math.min(retry.getLastSequence(), entry.getLastSequence());
             while (sequence <= stopSequence
                     && retryHashes[(int) (sequence - retry.firstSequence())]
                             == originalHashes.get(index)[(int) (sequence - entry.firstSequence())]) {
@@ -88,15 +81,7 @@ final class RetryVerifier {
                                 sequence));
             }
         }
-        return new Verdict(
-                matches,
-                sequence > endSequence
-                        ? null
-                        : LockstepException.format(
-                                ErrorCode.ALREADY_APPLIED,
-                                "producer=%s has applied sequence=%d, and its original reply is no longer kept",
-                                retry.producer(),
-                                sequence));
+        return new Verdict(matches, null);
     }
 
     private CompletableFuture<long[]> hashEntry(InputEntry entry) {
@@ -113,9 +98,7 @@ final class RetryVerifier {
     }
 
     private <T> CompletableFuture<T> hashChunk(BlobSlice chunk, Function<ChangeSegment, T> hashFunction) {
-        return sequencer
-                .getLogClient()
-                .read(chunk, Lane.BULK)
+        return log.read(chunk, Lane.BULK)
                 .thenApplyAsync(bytes -> hashFunction.apply(ChangeSegment.wrap(bytes)), hasher)
                 .thenApplyAsync(Function.identity(), environment.getScheduler());
     }

@@ -1,0 +1,140 @@
+package dev.lockstep.client;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.client.protocol.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's unacknowledged segments, of which a bounded number are in flight. Segments that had to wait are merged,
+ * so a stall or a failover leaves the cluster few large segments instead of thousands of small ones. Confined to the
+ * event loop.
+ */
+final class SendWindow {
+    private static final int MAX_IN_FLIGHT_COUNT = 64;
+    private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+    private static final long MAX_MERGED_BYTES = 96 << 10;
+
+    /** Whole transactions in one segment, or one transaction in several chunks. */
+    static final class Submission {
+        final List<byte[]> chunks = new ArrayList<>(1);
+        /** One for each transaction; empty while chunks are still being added. */
+        List<CompletableFuture<Commit>> commits = List.of();
+        /** The size before any merging. */
+        long sizeBytes;
+
+        int sentChunkCount;
+        int acknowledgedCount;
+    }
+
+    private final Consumer<Message> sender;
+    private final Deque<Submission> inFlight = new ArrayDeque<>();
+    private final Deque<Submission> waiting = new ArrayDeque<>();
+    private long inFlightBytes;
+
+    SendWindow(Consumer<Message> sender) {
+        this.sender = sender;
+    }
+
+    /** Adds a chunk, which ends its submission unless commits is empty. Returns that submission. */
+    Submission addChunk(byte[] chunk, List<CompletableFuture<Commit>> commits) {
+        if (!hasOpenSubmission()) {
+            waiting.add(new Submission());
+        }
+        Submission submission = waiting.getLast();
+        submission.chunks.add(chunk);
+        submission.sizeBytes += chunk.length;
+        submission.commits = commits;
+        return submission;
+    }
+
+    void discardOpenSubmission() {
+        if (hasOpenSubmission() && waiting.removeLast().sentChunkCount > 0) {
+            sender.accept(new Message.Rollback());
+        }
+    }
+
+    @Nullable
+    Submission findOldestInFlight() {
+        return inFlight.peek();
+    }
+
+    void removeOldestInFlight() {
+        inFlightBytes -= inFlight.remove().sizeBytes;
+    }
+
+    /** Marks everything as unsent, for a new connection. */
+    void rewind() {
+        while (!inFlight.isEmpty()) {
+            waiting.addFirst(inFlight.removeLast());
+        }
+        inFlightBytes = 0;
+        for (Submission submission : waiting) {
+            submission.sentChunkCount = 0;
+            submission.acknowledgedCount = 0;
+        }
+    }
+
+    List<Submission> removeAll() {
+        rewind();
+        List<Submission> submissions = List.copyOf(waiting);
+        waiting.clear();
+        return submissions;
+    }
+
+    /** Sends what the window allows. */
+    void sendWaiting() {
+        while (!waiting.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+            mergeLeadingSegments();
+            Submission next = waiting.getFirst();
+            while (next.sentChunkCount < next.chunks.size()) {
+                byte[] chunk = next.chunks.get(next.sentChunkCount++);
+                sender.accept(
+                        new Message.Append(next.commits.isEmpty() || next.sentChunkCount < next.chunks.size(), chunk));
+            }
+            if (next.commits.isEmpty()) {
+                return;
+            }
+            inFlight.add(waiting.remove());
+            inFlightBytes += next.sizeBytes;
+        }
+    }
+
+    private boolean hasOpenSubmission() {
+        return !waiting.isEmpty() && waiting.getLast().commits.isEmpty();
+    }
+
+    private void mergeLeadingSegments() {
+        List<Submission> leading = new ArrayList<>();
+        long sizeBytes = 0;
+        for (Submission submission : waiting) {
+            if (submission.chunks.size() > 1
+                    || submission.commits.isEmpty()
+                    || sizeBytes + submission.sizeBytes > MAX_MERGED_BYTES) {
+                break;
+            }
+            leading.add(submission);
+            sizeBytes += submission.sizeBytes;
+        }
+        ChangeSegment segment = leading.size() < 2
+                ? null
+                : ChangeSegment.tryConcatenate(leading.stream()
+                        .map(submission -> ChangeSegment.wrap(submission.chunks.getFirst()))
+                        .toList());
+        if (segment != null) {
+            Submission merged = new Submission();
+            merged.chunks.add(segment.getBytes());
+            merged.commits = leading.stream()
+                    .flatMap(submission -> submission.commits.stream())
+                    .toList();
+            merged.sizeBytes = sizeBytes;
+            leading.forEach(_ -> waiting.remove());
+            waiting.addFirst(merged);
+        }
+    }
+}
