@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class DeltaCapture implements RowCapture {
     private static final int MIN_BLOCK_ROWS = 1024;
 
-    private final DeltaTable table;
     private final BucketPages pages;
     private final List<Bucket> leaves;
     private final ValuePool pool;
-    private final boolean isFull;
-    private final int tableRowCount;
+    private final Summary summary;
     private final ColumnCodec codec = new ColumnCodec();
     private final Queue<TableCapture.Block> blocks = new ArrayDeque<>();
     private final Batch rows;
@@ -31,38 +29,16 @@ final class DeltaCapture implements RowCapture {
 
     /** @param leaves the table's own list; leaves that are added later have nothing to capture */
     DeltaCapture(DeltaTable table, BucketPages pages, List<Bucket> leaves, ValuePool pool, boolean isFull) {
-        this.table = table;
         this.pages = pages;
         this.leaves = leaves;
         this.pool = pool;
-        this.isFull = isFull;
-        this.tableRowCount = table.getRowCount();
+        this.summary = new Summary(table.getName(), table.getLayout(), true, isFull, table.getRowCount());
         this.rows = new Batch(table.getLayout().getWidth());
     }
 
     @Override
-    public String getName() {
-        return table.getName();
-    }
-
-    @Override
-    public TableLayout getLayout() {
-        return table.getLayout();
-    }
-
-    @Override
-    public boolean isDeltaTable() {
-        return true;
-    }
-
-    @Override
-    public boolean isFull() {
-        return isFull;
-    }
-
-    @Override
-    public int getTableRowCount() {
-        return tableRowCount;
+    public Summary getSummary() {
+        return summary;
     }
 
     @Override

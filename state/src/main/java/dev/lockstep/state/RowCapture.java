@@ -4,18 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's part of a {@link StateCapture}. */
 public interface RowCapture {
-    String getName();
+    /**
+     * The table at the mark.
+     *
+     * @param isDeltaTable whether its rows are appended, as in a {@link DeltaTable}, rather than overwritten
+     * @param isFull whether the blocks hold all rows, so that earlier checkpoints of the table are obsolete
+     */
+    record Summary(String name, TableLayout layout, boolean isDeltaTable, boolean isFull, int rowCount) {}
 
-    TableLayout getLayout();
-
-    /** Returns whether the table is a {@link DeltaTable}, whose rows are appended rather than overwritten. */
-    boolean isDeltaTable();
-
-    /** Returns whether the blocks hold all rows, so that earlier checkpoints of the table are obsolete. */
-    boolean isFull();
-
-    /** Returns the table's row count at the mark. */
-    int getTableRowCount();
+    Summary getSummary();
 
     /** Returns the next block, or null after the last. */
     TableCapture.@Nullable Block readBlock();

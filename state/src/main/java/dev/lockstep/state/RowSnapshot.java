@@ -1,5 +1,8 @@
 package dev.lockstep.state;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.List;
 import dev.lockstep.core.Batch;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -48,15 +51,18 @@ public final class RowSnapshot {
     }
 
     /**
-     * Appends the key and value columns of the rows, as of {@code timestamp}, whose key starts with {@code prefix}.
-     * The prefix is the whole key or the group's columns.
+     * Appends the key and value columns of the rows, as of {@code timestamp}, whose key starts with one of {@code
+     * prefixes}. These are all whole keys or all a group's columns, and there is at least one.
      */
-    public static void lookUp(StateStore store, RowTable table, long timestamp, long[] prefix, Batch result) {
+    public static void lookUp(StateStore store, RowTable table, long timestamp, List<long[]> prefixes, Batch result) {
         RowSnapshot snapshot = new RowSnapshot(store, table, timestamp);
-        IntSet candidates = snapshot.findCandidates(prefix);
+        int length = prefixes.getFirst().length;
+        NavigableSet<long[]> selected = new TreeSet<>((left, right) -> Arrays.compare(left, 0, length, right, 0, length));
+        selected.addAll(prefixes);
+        IntSet candidates = snapshot.findCandidates(selected);
         snapshot.undoLog.visitRowEntriesAfter(timestamp, candidates, snapshot::indexEntry);
         snapshot.appendRows(
-                candidates.toIntArray(), row -> Arrays.equals(row, 0, prefix.length, prefix, 0, prefix.length), result);
+                candidates.toIntArray(), selected::contains, result);
     }
 
     /** Indexes a bounded number of new undo entries, and returns whether {@link #readRange} may now be called. */
@@ -94,22 +100,24 @@ public final class RowSnapshot {
         return toPosition;
     }
 
-    private IntSet findCandidates(long[] prefix) {
+    private IntSet findCandidates(NavigableSet<long[]> prefixes) {
         IntSet candidates = new IntOpenHashSet();
-        if (prefix.length == table.getLayout().keyWidth()) {
-            candidates.add(table.find(prefix));
-            candidates.remove(RowTable.ABSENT);
-        } else {
-            for (int row = table.findGroup(prefix); row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
-                candidates.add(row);
+        for (long[] prefix : prefixes) {
+            if (prefix.length == table.getLayout().keyWidth()) {
+                candidates.add(table.find(prefix));
+            } else {
+                for (int row = table.findGroup(prefix); row != RowTable.ABSENT; row = table.getNextInGroup(row)) {
+                    candidates.add(row);
+                }
             }
         }
+        candidates.remove(RowTable.ABSENT);
         if (!undoLog.hasRemovalAfter(timestamp)) {
             return candidates;
         }
         undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
             if (UndoLog.getCode(entry) == UndoLog.REMOVED
-                    && Arrays.equals(prefix, readRemovedWords(entry, new long[prefix.length]))) {
+                    && prefixes.contains(readRemovedWords(entry, new long[prefixes.getFirst().length]))) {
                 candidates.add(UndoLog.getRow(entry));
             }
         });

@@ -23,8 +23,7 @@ public final class TableCapture implements RowCapture {
 
     private final RowTable table;
     private final ValuePool pool;
-    private final boolean isFull;
-    private final int tableRowCount;
+    private final Summary summary;
     private final RowBits pendingRows;
     private final LongArrayList removedKeys;
     private final BlockBuffer rowBuffer;
@@ -42,8 +41,7 @@ public final class TableCapture implements RowCapture {
     TableCapture(RowTable table, ValuePool pool, boolean isFull, RowBits pendingRows, LongArrayList removedKeys) {
         this.table = table;
         this.pool = pool;
-        this.isFull = isFull;
-        this.tableRowCount = table.getRowCount();
+        this.summary = new Summary(table.getName(), table.getLayout(), false, isFull, table.getRowCount());
         this.pendingRows = pendingRows;
         this.removedKeys = removedKeys;
         this.rowBuffer = new BlockBuffer(table.getLayout().getWidth(), false);
@@ -51,28 +49,8 @@ public final class TableCapture implements RowCapture {
     }
 
     @Override
-    public String getName() {
-        return table.getName();
-    }
-
-    @Override
-    public TableLayout getLayout() {
-        return table.getLayout();
-    }
-
-    @Override
-    public boolean isDeltaTable() {
-        return false;
-    }
-
-    @Override
-    public boolean isFull() {
-        return isFull;
-    }
-
-    @Override
-    public int getTableRowCount() {
-        return tableRowCount;
+    public Summary getSummary() {
+        return summary;
     }
 
     @Override

@@ -134,7 +134,7 @@ class RowSnapshotTest {
 
     private Map<List<Long>, List<Long>> lookUp(long timestamp, List<Long> prefix) {
         Batch batch = new Batch(4);
-        RowSnapshot.lookUp(store, table, timestamp, TableModel.toWords(prefix, pool), batch);
+        RowSnapshot.lookUp(store, table, timestamp, List.of(TableModel.toWords(prefix, pool)), batch);
         Map<List<Long>, List<Long>> rows = new HashMap<>();
         TableModel.addRows(batch, pool, rows);
         return rows;

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.read;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
@@ -7,42 +9,72 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.Evaluator;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** The columns that a filter requires to equal a constant. Equality compares words, so a constant's word is a key. */
+/**
+ * The columns that a filter requires to equal a constant, or one of a list. Equality compares words, so a constant's word
+ * is a key.
+ */
 final class Equalities {
-    private final Map<Integer, Expression> constantByColumn = new HashMap<>();
+    private static final int MAX_PREFIX_COUNT = 1024;
+
+    private final Map<Integer, List<Expression>> constantsByColumn = new HashMap<>();
+
+    private record Equality(int column, Expression constant) {}
 
     Equalities(Expression filter) {
         for (Expression conjunct : Expressions.splitConjuncts(filter)) {
-            if (conjunct instanceof Call call && call.function() == ScalarFunction.EQUAL) {
-                addEquality(call.arguments().getFirst(), call.arguments().getLast());
-                addEquality(call.arguments().getLast(), call.arguments().getFirst());
+            List<Expression> alternatives = conjunct instanceof Expression.Or or ? or.operands() : List.of(conjunct);
+            List<Equality> equalities = alternatives.stream()
+                    .flatMap(alternative -> matchEquality(alternative).stream())
+                    .toList();
+            if (equalities.size() == alternatives.size()
+                    && equalities.stream().map(Equality::column).distinct().count() == 1) {
+                constantsByColumn.merge(
+                        equalities.getFirst().column(),
+                        Lists.transform(equalities, Equality::constant),
+                        (first, second) -> first.size() <= second.size() ? first : second);
             }
         }
     }
 
-    /** Returns the words of the longest prefix of {@code key} whose elements are constants or fixed columns. */
-    long[] evaluatePrefix(List<Expression> key, ValuePool pool) {
-        LongArrayList words = new LongArrayList();
-        for (Expression element : key) {
-            Expression value =
-                    element instanceof ColumnReference column ? constantByColumn.get(column.index()) : element;
-            if (value == null || !isConstant(value)) {
+    /**
+     * Returns the distinct values that the filter allows for the longest prefix of {@code key} that it fixes, up to
+     * {@code maxLength} elements. There is at least one, and all have the same length, which may be 0.
+     */
+    List<long[]> listPrefixes(List<Expression> key, int maxLength, ValuePool pool) {
+        List<List<Long>> wordsByElement = new ArrayList<>();
+        long prefixCount = 1;
+        for (Expression element : key.subList(0, Math.min(maxLength, key.size()))) {
+            List<Expression> constants = element instanceof ColumnReference column
+                    ? constantsByColumn.getOrDefault(column.index(), List.of())
+                    : List.of(element);
+            prefixCount *= constants.size();
+            if (prefixCount == 0 || prefixCount > MAX_PREFIX_COUNT || !isConstant(constants.getFirst())) {
                 break;
             }
-            words.add(Evaluator.evaluateConstant(value, pool));
+            wordsByElement.add(constants.stream()
+                    .map(constant -> Evaluator.evaluateConstant(constant, pool))
+                    .distinct()
+                    .toList());
         }
-        return words.toLongArray();
+        return Lists.cartesianProduct(wordsByElement).stream().map(Longs::toArray).toList();
     }
 
-    private void addEquality(Expression left, Expression right) {
-        if (left instanceof ColumnReference column && isConstant(right)) {
-            constantByColumn.put(column.index(), right);
+    private static Optional<Equality> matchEquality(Expression expression) {
+        if (expression instanceof Call call && call.function() == ScalarFunction.EQUAL) {
+            for (int side = 0; side < 2; side++) {
+                Expression other = call.arguments().get(1 - side);
+                if (call.arguments().get(side) instanceof ColumnReference column && isConstant(other)) {
+                    return Optional.of(new Equality(column.index(), other));
+                }
+            }
         }
+        return Optional.empty();
     }
 
     private static boolean isConstant(Expression expression) {

@@ -30,12 +30,13 @@ public final class ReadRouting {
             return OptionalLong.empty();
         }
         ValuePool pool = new ValuePool();
-        long[] words = new Equalities(request.filter()).evaluatePrefix(key.get(), pool);
+        List<long[]> keys = new Equalities(request.filter()).listPrefixes(key.get(), key.get().size(), pool);
+        long[] words = keys.getFirst();
         long hash = Hashing.SEED;
         for (long word : words) {
             hash = Hashing.combine(hash, pool.hash(word));
         }
-        return words.length == key.get().size() ? OptionalLong.of(hash) : OptionalLong.empty();
+        return keys.size() == 1 && words.length == key.get().size() ? OptionalLong.of(hash) : OptionalLong.empty();
     }
 
     private static Optional<List<Expression>> findPartitionKey(CatalogRelation relation, PhysicalPlan plan) {

@@ -185,22 +185,27 @@ public final class ShardReader {
         return position;
     }
 
-    /** Reads the rows through an index if the filter fixes the key, or the prefix of a small group. */
+    /** Reads the rows through an index if the filter fixes the keys, or the prefixes of small groups. */
     private boolean tryLookUp(ViewSource source, ReadRequest request, Batch rows) {
         RowTable table = source.table();
         TableLayout layout = table.getLayout();
-        long[] prefix = new Equalities(request.filter()).evaluatePrefix(source.keyPrefix(), store.getPool());
-        if (prefix.length < layout.keyWidth()) {
-            if (!layout.hasGroups() || prefix.length < layout.groupWidth()) {
+        Equalities equalities = new Equalities(request.filter());
+        List<long[]> prefixes = equalities.listPrefixes(source.keyPrefix(), layout.keyWidth(), store.getPool());
+        if (prefixes.getFirst().length < layout.keyWidth()) {
+            if (!layout.hasGroups() || prefixes.getFirst().length < layout.groupWidth()) {
                 return false;
             }
-            prefix = Arrays.copyOf(prefix, layout.groupWidth());
-            int firstRow = table.findGroup(prefix);
-            if (firstRow != RowTable.ABSENT && table.getGroupSize(firstRow) > MAX_LOOKUP_ROW_COUNT) {
+            prefixes = equalities.listPrefixes(source.keyPrefix(), layout.groupWidth(), store.getPool());
+            long rowCount = prefixes.stream()
+                    .mapToInt(table::findGroup)
+                    .filter(firstRow -> firstRow != RowTable.ABSENT)
+                    .mapToLong(table::getGroupSize)
+                    .sum();
+            if (rowCount > MAX_LOOKUP_ROW_COUNT) {
                 return false;
             }
         }
-        RowSnapshot.lookUp(store, table, request.timestamp(), prefix, rows);
+        RowSnapshot.lookUp(store, table, request.timestamp(), prefixes, rows);
         return true;
     }
 

@@ -106,7 +106,7 @@ public final class CheckpointWriter implements AutoCloseable {
         return new CheckpointManifest(
                 capture.timestamp(),
                 range,
-                capture.tables().stream().map(this::describeTable).toList(),
+                capture.tables().stream().map(RowCapture::getSummary).map(this::describeTable).toList(),
                 rowParts,
                 logWriters.stream().map(writer -> writer.describe(locators)).toList(),
                 metadata);
@@ -129,7 +129,7 @@ public final class CheckpointWriter implements AutoCloseable {
                 tableIndex++;
             } else {
                 buffer.getWriter()
-                        .writeString(table.getName())
+                        .writeString(table.getSummary().name())
                         .writeBoolean(block.isRemoval())
                         .writeBytes(block.bytes());
                 writtenBytes += block.bytes().length;
@@ -141,11 +141,11 @@ public final class CheckpointWriter implements AutoCloseable {
         }
     }
 
-    private CheckpointManifest.Table describeTable(RowCapture table) {
+    private CheckpointManifest.Table describeTable(RowCapture.Summary table) {
         long fullTimestamp =
-                table.isFull() ? capture.timestamp() : baseFullTimestamps.getOrDefault(table.getName(), 0L);
+                table.isFull() ? capture.timestamp() : baseFullTimestamps.getOrDefault(table.name(), 0L);
         return new CheckpointManifest.Table(
-                table.getName(), table.getLayout(), table.isDeltaTable(), fullTimestamp, table.getTableRowCount());
+                table.name(), table.layout(), table.isDeltaTable(), fullTimestamp, table.rowCount());
     }
 
     /** Bounds a restore to {@link #MAX_CHAIN_LENGTH} checkpoints and about twice the bytes of a full one. */
