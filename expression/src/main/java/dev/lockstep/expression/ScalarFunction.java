@@ -26,6 +26,8 @@ public enum ScalarFunction {
     LEAST("least"),
     /** Maps values that SQL considers equal, such as 1.0 and 1.00, to one word of the same type. */
     NORMALIZE,
+    /** Maps a value of any type to an integer below 256 that depends only on its content. */
+    HASH_BUCKET,
 
     ADD("+"),
     SUBTRACT("-"),

@@ -14,6 +14,7 @@ import java.util.List;
 final class TestPlans {
     static final String SCHEMA = """
             CREATE TABLE stores (store_id integer PRIMARY KEY, region text NOT NULL);
+            CREATE TABLE refunds (sale_id bigint NOT NULL, refund numeric(12,2) NOT NULL);
             CREATE TABLE rates (currency text PRIMARY KEY, rate numeric(10,4) NOT NULL);
             CREATE TABLE buyers (buyer_id bigint PRIMARY KEY, tier text NOT NULL, score integer);
             CREATE TABLE sales (sale_id bigint PRIMARY KEY, buyer_id bigint NOT NULL, store_id integer NOT NULL,

@@ -136,6 +136,45 @@ class ViewPlanningTest {
     }
 
     @Test
+    void spreadsAGlobalTopKOverBuckets() {
+        PhysicalPlan plan = planViews("SELECT sale_id FROM sales ORDER BY amount LIMIT 10 OFFSET 5");
+
+        assertThat(findOperators(plan, Operator.TopK.class))
+                .extracting(Operator.TopK::limit)
+                .containsExactly(15L, 10L);
+    }
+
+    @Test
+    void joinsTheGroupsOfAnAggregateThatAnotherViewNeeds() {
+        PhysicalPlan plan = planViews(BY_REGION, "SELECT store_id, sum(amount) FROM sales GROUP BY 1");
+
+        PhysicalNode left = plan.getInput(findNodes(plan, Operator.Join.class).getFirst(), 0);
+        assertThat(plan.getInput(left, 0).operator()).isInstanceOf(Operator.Aggregate.class);
+    }
+
+    @Test
+    void joinsFactsOnceWithATableAndItsDimension() {
+        PhysicalPlan plan = planViews(
+                "SELECT tier, sum(refund) FROM refunds JOIN sales USING (sale_id) JOIN buyers USING (buyer_id) GROUP BY 1",
+                "SELECT tier, sum(amount) FROM sales JOIN buyers USING (buyer_id) GROUP BY 1");
+
+        assertThat(findNodes(plan, Operator.Index.class)).hasSize(1);
+        assertThat(findOperators(plan, Operator.Join.class))
+                .extracting(Operator.Join::rightAccess)
+                .containsExactly(
+                        Operator.RightAccess.TABLE, Operator.RightAccess.UNIQUE, Operator.RightAccess.EXTENSION);
+    }
+
+    @Test
+    void sharesOneMeasureAmongSumsBySign() {
+        PhysicalPlan plan = planViews(
+                "SELECT region, sum(abs(amount)), sum(CASE WHEN amount < 0 THEN -amount ELSE 0 END) AS outflow FROM sales JOIN stores USING (store_id) GROUP BY 1");
+
+        assertThat(findNodes(plan, Operator.Join.class).getFirst().measureTypes())
+                .hasSize(1);
+    }
+
+    @Test
     void solvesComparisonsForNow() {
         PhysicalPlan plan = planViews(
                 "SELECT count(*) FROM sales WHERE sold_at > now() - interval '1 hour' AND sold_at::date <= current_date");

@@ -119,6 +119,25 @@ final class SharedPlanTest {
     }
 
     @Test
+    void joinsAnotherViewsGroupsOnlyForSums() {
+        run(SCHEMA + "CREATE TABLE fees (region_id integer NOT NULL, amount integer NOT NULL);");
+        String from = " FROM fees JOIN regions USING (region_id) GROUP BY zone";
+        run(
+                "INSERT INTO regions VALUES (1, 'a', 0), (2, 'a', 0); INSERT INTO fees VALUES (1, 5), (1, 5), (1, 7), (2, 1)");
+        createViews(List.of("SELECT region_id, sum(amount) FROM fees GROUP BY 1"));
+        for (String aggregate : List.of("sum(amount)", "sum(region_id)", "count(*)")) {
+            createViews(List.of("SELECT zone, " + aggregate + from));
+            String viewName = "v" + (queries.size() - 1);
+            run("UPDATE regions SET zone = zone || 'x' WHERE region_id = 1; INSERT INTO fees VALUES (1, 2)");
+
+            assertThat(run("SELECT * FROM " + viewName))
+                    .as(aggregate)
+                    .containsExactlyInAnyOrderElementsOf(run(queries.getLast()));
+            run("DROP MATERIALIZED VIEW " + viewName);
+        }
+    }
+
+    @Test
     void confinesAnErrorToTheFamilyMemberThatDependsOnIt() {
         run(SCHEMA);
         List<String> templates = List.of(

@@ -1,5 +1,6 @@
 package dev.lockstep.expression.function;
 
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.WordComparator;
@@ -75,6 +76,10 @@ public final class Logic {
             return skipNull(left, right);
         }
         return isGreater(left, right, comparator, pool) ? right : left;
+    }
+
+    public static long computeHashBucket(long word, ValuePool pool) {
+        return Hashing.combine(Hashing.SEED, pool.hash(word)) >>> (Long.SIZE - Byte.SIZE);
     }
 
     public static long normalize(long word, WordComparator comparator, ValuePool pool) {

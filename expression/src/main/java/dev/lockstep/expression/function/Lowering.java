@@ -29,6 +29,7 @@ public final class Lowering {
             case GREATEST -> invokeComparator("selectGreatest", call).asNonStrict();
             case LEAST -> invokeComparator("selectLeast", call).asNonStrict();
             case NORMALIZE -> invokeComparator("normalize", call);
+            case HASH_BUCKET -> invokeLogic("computeHashBucket", call);
             case DATE_TRUNC -> lowerFixedLengthTruncation(call).orElseGet(() -> invokeOverload(call));
             default -> FixedPointLowering.lowerCall(call).orElseGet(() -> invokeOverload(call));
         };

@@ -1,9 +1,12 @@
 package dev.lockstep.optimizer.lowering;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
@@ -49,6 +52,34 @@ final class AggregateLowering {
         }
         outputs.add(Expressions.and(conjuncts));
         return groups.prefilter(conjuncts).select(outputs);
+    }
+
+    /** Returns whether the groups are those of {@code needs}, with an exact sum for each of its measures. */
+    boolean canSupply(ChainRequest.Needs needs) {
+        return needs.keys().size() == input.node().valueTypes().size()
+                && !input.findColumns(List.copyOf(needs.keys())).contains(-1)
+                && needs.measures().stream()
+                        .allMatch(measure ->
+                                isPlainSum(measure) && input.measures().contains(measure));
+    }
+
+    /**
+     * Returns one row per group, in which each summed expression has the group's sum as its value. Sums over these rows equal
+     * sums over the input, but counts do not. A join can read them from the aggregate's state instead of storing its own.
+     */
+    RowStream readGroupsAsRows() {
+        List<MeasureDefinition> sums =
+                input.measures().stream().filter(AggregateLowering::isPlainSum).toList();
+        return input.moveTo(aggregate)
+                .addBindings(
+                        Scalars.mapAll(sums, sum -> requireNonNull(sum.term())), Scalars.mapAll(sums, this::getColumn));
+    }
+
+    private static boolean isPlainSum(MeasureDefinition measure) {
+        Expression term = measure.term();
+        return measure.conditions().isEmpty()
+                && term instanceof ColumnReference
+                && term.type().isFixedPoint();
     }
 
     private Expression finishCall(ChainRequest request, AggregateCall call) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A selection or aggregation on its way along its chain. At level n, sources 0 through n are joined.
@@ -70,6 +71,18 @@ record ChainRequest(
 
     List<AggregateCall> getCalls() {
         return target instanceof RelationNode.Aggregation aggregation ? aggregation.calls() : List.of();
+    }
+
+    /** Returns whether this is a grouped aggregation that never counts rows, and sums only measures of {@code needs}. */
+    boolean sumsOnlyMeasures(Needs needs) {
+        List<@Nullable Expression> terms = needs.measures().stream()
+                .<@Nullable Expression>map(MeasureDefinition::term)
+                .toList();
+        return isAggregation()
+                && !outputs.isEmpty()
+                && getCalls().stream().allMatch(call -> call.function() == AggregateFunction.SUM)
+                && listMeasures().stream()
+                        .allMatch(measure -> measure.term() != null && terms.contains(measure.term()));
     }
 
     /** Returns every expression over the chain's columns. */

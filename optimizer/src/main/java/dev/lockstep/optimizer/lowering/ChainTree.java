@@ -103,22 +103,42 @@ final class ChainTree {
     private void lowerCluster(Branch parent, JoinCluster cluster, List<RowStream> partialSums) {
         List<Expression> joinKeys =
                 cluster.getStep().getLeftKeys().stream().distinct().toList();
-        int memberCount = cluster.getMembers().size();
+
         Branch unfiltered = fork(parent, Scalars.concatenate(cluster.getMembers(), cluster.getAttachedAggregations()));
         Branch narrowed = unfiltered.applyPredicates().narrow(joinKeys, sumsEarly);
         offerForRollUp(unfiltered, narrowed.stream(), partialSums);
         if (!cluster.getAttachedAggregations().isEmpty()) {
-            Branch exchanged = narrowed.withStream(
-                    narrowed.stream().exchange(cluster.getStep().getLeftKeys()));
-            List<ChainRequest> requests = exchanged.requests();
-            lowerAggregations(exchanged, requests.subList(memberCount, requests.size()), new ArrayList<>());
-            narrowed = exchanged.withRequests(requests.subList(0, memberCount)).narrow(joinKeys, sumsEarly);
+            narrowed = lowerAttachedAggregations(
+                    narrowed.withStream(
+                            narrowed.stream().exchange(cluster.getStep().getLeftKeys())),
+                    cluster.getMembers().size(),
+                    joinKeys);
         }
         lowerLevel(new JoinLowering(opener).join(narrowed, cluster.getStep()));
     }
 
+    /** Lowers the requests after the first {@code memberCount}, and returns the left input of the members' join. */
+    private Branch lowerAttachedAggregations(Branch exchanged, int memberCount, List<Expression> joinKeys) {
+        List<ChainRequest> requests = exchanged.requests();
+        List<AggregateLowering> aggregates =
+                lowerAggregations(exchanged, requests.subList(memberCount, requests.size()), new ArrayList<>());
+        Branch members = exchanged.withRequests(requests.subList(0, memberCount));
+        ChainRequest.Needs needs = members.collectNeeds(joinKeys, sumsEarly);
+        if (rules.contains(Rule.ROLL_UP)
+                && members.requests().stream().allMatch(request -> request.sumsOnlyMeasures(needs))) {
+            members = aggregates.stream()
+                    .filter(aggregate -> aggregate.canSupply(needs))
+                    .findFirst()
+                    .map(AggregateLowering::readGroupsAsRows)
+                    .map(members::withStream)
+                    .orElse(members);
+        }
+        return members.narrow(joinKeys, sumsEarly);
+    }
+
     /** Lowers finer aggregations first, so that coarser ones find their partial sums. */
-    private void lowerAggregations(Branch parent, List<ChainRequest> aggregations, List<RowStream> partialSums) {
+    private List<AggregateLowering> lowerAggregations(
+            Branch parent, List<ChainRequest> aggregations, List<RowStream> partialSums) {
         Map<List<Set<Expression>>, List<ChainRequest>> byKeysAndFilter = aggregations.stream()
                 .sorted(Comparator.comparingInt(request -> -request.outputs().size()))
                 .collect(Collectors.groupingBy(
@@ -127,10 +147,11 @@ final class ChainTree {
                                 Set.copyOf(request.findUnappliedPredicates(parent.stream()))),
                         LinkedHashMap::new,
                         Collectors.toList()));
-        byKeysAndFilter.values().forEach(requests -> lowerAggregate(fork(parent, requests), partialSums));
+        return Scalars.mapAll(
+                byKeysAndFilter.values(), requests -> lowerAggregate(fork(parent, requests), partialSums));
     }
 
-    private void lowerAggregate(Branch unfiltered, List<RowStream> partialSums) {
+    private AggregateLowering lowerAggregate(Branch unfiltered, List<RowStream> partialSums) {
         Branch branch = unfiltered.applyPredicates();
         List<Expression> keys = branch.requests().getFirst().outputs();
         List<MeasureDefinition> measures = branch.requests().stream()
@@ -146,6 +167,7 @@ final class ChainTree {
         AggregateLowering aggregate = new AggregateLowering(
                 partial.isColocated(keys) ? partial : partial.exchange(choosePartitionKeys(keys)));
         branch.requests().forEach(request -> results.put(request.target(), aggregate.finish(request)));
+        return aggregate;
     }
 
     /** An identifier that only codes follow spreads the groups by itself, and a lookup by it then reads one shard. */

@@ -11,9 +11,7 @@ import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -141,15 +139,13 @@ final class JoinLowering {
 
     private static RowStream bindRightColumns(
             RowStream stream, List<Expression> chainColumns, List<Integer> physicalColumns) {
-        Map<Expression, Expression> bindings = new LinkedHashMap<>(stream.bindings());
-        bindings.putAll(RowStream.createBindings(
+        return stream.addBindings(
                 chainColumns,
                 Scalars.mapAll(
                         Scalars.listIndexes(chainColumns.size()),
                         index -> new ColumnReference(
                                 physicalColumns.get(index),
-                                chainColumns.get(index).type()))));
-        return new RowStream(stream.builder(), stream.node(), bindings, stream.measures(), List.of(), List.of());
+                                chainColumns.get(index).type())));
     }
 
     /** Makes the enforceable predicates the join's residual, so that the pairs they reject are never materialized. */

@@ -137,7 +137,8 @@ public final class PlanLowering {
             case RelationNode.Union union ->
                 RowStream.of(
                         builder, builder.add(new Operator.Union(), Scalars.mapAll(union.inputs(), this::materialize)));
-            case RelationNode.Partitioned partitioned -> lowerPartitioned(partitioned);
+            case RelationNode.Partitioned partitioned ->
+                PartitionedLowering.lower(partitioned, RowStream.of(builder, materialize(partitioned.input())));
         };
     }
 
@@ -156,13 +157,6 @@ public final class PlanLowering {
             ChainTree.lower(targets, this::open, rules).forEach(streams::putIfAbsent);
         }
         return requireNonNull(streams.get(target));
-    }
-
-    private RowStream lowerPartitioned(RelationNode.Partitioned partitioned) {
-        RowStream input = RowStream.of(builder, materialize(partitioned.input()))
-                .colocate(Scalars.mapAll(
-                        partitioned.partitionColumns(), partitioned.input().getColumns()::get));
-        return RowStream.of(builder, builder.add(partitioned.operator(), input.node()));
     }
 
     /** Reads a view's rows from its family's stream, before the sink. */

@@ -59,7 +59,8 @@ record RowStream(
                 List.of());
     }
 
-    static Map<Expression, Expression> createBindings(List<Expression> values, List<Expression> physicalValues) {
+    private static Map<Expression, Expression> createBindings(
+            List<Expression> values, List<Expression> physicalValues) {
         Map<Expression, Expression> bindings = new LinkedHashMap<>();
         for (int index = 0; index < values.size(); index++) {
             bindings.putIfAbsent(toBindingKey(values.get(index)), physicalValues.get(index));
@@ -72,6 +73,13 @@ record RowStream(
         return expression instanceof ColumnReference column
                 ? new ColumnReference(column.index(), DataType.UNKNOWN)
                 : expression;
+    }
+
+    /** Also binds each of {@code values} to the element of {@code physicalValues} at its index. */
+    RowStream addBindings(List<Expression> values, List<Expression> physicalValues) {
+        Map<Expression, Expression> extended = createBindings(values, physicalValues);
+        extended.putAll(bindings);
+        return new RowStream(builder, node, extended, measures, predicates, prefilters);
     }
 
     boolean canBind(Expression expression) {
