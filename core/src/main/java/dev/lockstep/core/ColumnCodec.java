@@ -16,6 +16,8 @@ import java.util.Arrays;
  * that the words are canonical for a type.
  */
 public final class ColumnCodec {
+    public static final int VARIABLE_SIZE = -1;
+
     private static final int DICTIONARY = 9;
     private static final int EXCEPTIONS = 10;
 
@@ -36,9 +38,10 @@ public final class ColumnCodec {
     private byte[] codes = new byte[0];
     private long[] inlineWords = new long[0];
 
-    public void encode(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+    /** Returns the bytes per word if the encoding is a header followed by that many for each, or {@link #VARIABLE_SIZE}. */
+    public int encode(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
         if (count == 0) {
-            return;
+            return 0;
         }
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
@@ -49,13 +52,13 @@ public final class ColumnCodec {
         boolean isInline = Words.isInline(minimum);
         boolean isWide = !isInline || Long.compareUnsigned(maximum - minimum, MIN_DICTIONARY_RANGE) >= 0;
         if (isWide && count >= MIN_DICTIONARY_ROW_COUNT && tryEncodeDictionary(words, offset, count, pool, writer)) {
-            return;
+            return 1;
         }
         if (isInline) {
-            encodePacked(words, offset, count, minimum, maximum, writer);
-        } else {
-            encodeExceptions(words, offset, count, pool, writer);
+            return encodePacked(words, offset, count, minimum, maximum, writer);
         }
+        encodeExceptions(words, offset, count, pool, writer);
+        return VARIABLE_SIZE;
     }
 
     public void decode(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {
@@ -115,12 +118,12 @@ public final class ColumnCodec {
         return word;
     }
 
-    private static void encodePacked(
+    private static int encodePacked(
             long[] words, int offset, int count, long minimum, long maximum, ByteWriter writer) {
         int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(maximum - minimum)) / Byte.SIZE;
         writer.writeByte(width).writeSignedVarint(minimum);
         if (width == 0) {
-            return;
+            return 0;
         }
         byte[] bytes = writer.reserve(Math.multiplyExact(count + Long.BYTES, width));
         int position = writer.getSize();
@@ -128,6 +131,7 @@ public final class ColumnCodec {
             LittleEndian.setLong(bytes, position, words[index] - minimum);
         }
         writer.setSize(position);
+        return width;
     }
 
     private static void decodePacked(ByteReader reader, int width, long[] words, int offset, int count) {
@@ -144,8 +148,9 @@ public final class ColumnCodec {
         long mask = -1L >>> (Long.SIZE - width * Byte.SIZE);
         int end = offset + count;
         int index = offset;
-        // A full 8-byte load is in bounds for all but the last 7 words.
-        for (; index < end - 7; index++, position += width) {
+        // A full 8-byte load is in bounds for all but the last 7 words, and for those too unless the array ends there.
+        int fullLoadEnd = bytes.length - reader.getPosition() >= Long.BYTES ? end : end - 7;
+        for (; index < fullLoadEnd; index++, position += width) {
             words[index] = minimum + (LittleEndian.getLong(bytes, position) & mask);
         }
         for (; index < end; index++, position += width) {

@@ -50,7 +50,7 @@ public final class QueryExecutor implements AutoCloseable {
         StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
         store.beginStep(timestamp);
         context = new ShardContext(0, 1, limits, store, new Scratch(), new ErrorCounts(store), new OperatorTimer());
-        OperatorFactory factory = new OperatorFactory(context, new Outboxes(1), null);
+        OperatorFactory factory = new OperatorFactory(context, new Outboxes(1, pool), null);
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         for (PhysicalNode node : plan.nodes()) {
             StreamOperator operator = factory.createOperator(plan, node, node.fingerprint());

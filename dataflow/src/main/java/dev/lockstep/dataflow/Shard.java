@@ -83,7 +83,7 @@ public final class Shard implements AutoCloseable {
         errors = new ErrorCounts(store);
         tables = new BaseTables(store, shardIndex, shardCount);
         reader = new ShardReader(store, tables);
-        outboxes = new Outboxes(shardCount);
+        outboxes = new Outboxes(shardCount, store.getPool());
         ShardContext context =
                 new ShardContext(shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors, timer);
         plans = new PlanManager(context, tables, reader, outboxes);

@@ -4,45 +4,51 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.ChunkBuffer;
 import dev.lockstep.dataflow.runtime.CountingSort;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * Sends each row to the shard that owns the hash of some of its columns. Rows are sorted by destination and encoded in
- * runs; those for this shard are never encoded. Received runs are gathered into full chunks before they are emitted.
+ * Sends each row to the shard that owns the hash of some of its columns. A chunk is sorted by destination and encoded
+ * while it is cached; the rows for this shard are never encoded. Received runs are decoded into full chunks.
  */
 public final class ExchangeOperator extends StreamOperator {
-    private static final int TARGET_RUN_ROWS = 128;
-    private static final int MAX_PENDING_ROWS = 16 * Scratch.CHUNK_ROWS;
+    /** Smaller chunks are buffered, so that a run has at least about this many rows. */
+    private static final int MIN_RUN_ROWS = 48;
 
     private final int[] hashColumns;
+    private final int width;
+    private final int measureCount;
+    private final int shardIndex;
     private final int shardCount;
     private final Outbox outbox;
-    private final ColumnCodec codec = new ColumnCodec();
-    private final int pendingLimit;
-    private final Batch unsent;
-    private final Batch received;
-    private int[] destinations = new int[0];
-    private int[] sortedRows = new int[0];
+    private final RunEncoder encoder;
+    private final ChunkBuffer unsentRows;
+    private final ChunkBuffer localRows;
+    private final List<ByteReader> receivedRuns = new ArrayList<>();
     private int channel;
 
     public ExchangeOperator(OperatorContext context, Operator.Exchange exchange, Outboxes outboxes) {
         super(context);
         PhysicalNode node = context.getNode();
         hashColumns = Ints.toArray(exchange.columns());
+        measureCount = node.measureTypes().size();
+        width = node.valueTypes().size() + measureCount;
+        shardIndex = context.getShard().shardIndex();
         shardCount = context.getShard().shardCount();
         outbox = outboxes.getOutbox(node.stage() - 1);
-        pendingLimit = Math.min(MAX_PENDING_ROWS, TARGET_RUN_ROWS * shardCount);
-        unsent = new Batch(node.valueTypes().size() + node.measureTypes().size());
-        received = new Batch(unsent.getColumnCount());
+        encoder = outboxes.getEncoder();
+        unsentRows = new ChunkBuffer(width, scratch);
+        localRows = new ChunkBuffer(width, scratch);
     }
 
     /** Sets the {@link Section#channel} that identifies this operator on every shard. */
@@ -52,93 +58,107 @@ public final class ExchangeOperator extends StreamOperator {
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
+        int minChunkRows = Math.min(Scratch.CHUNK_ROWS, MIN_RUN_ROWS * shardCount);
         if (shardCount == 1) {
             emit(rows);
-        } else if (unsent.isEmpty() && rows.getRowCount() >= pendingLimit) {
-            sendRows(rows);
+        } else if (rows.getRowCount() >= minChunkRows) {
+            sendChunk(rows);
         } else {
-            unsent.appendAll(rows);
-            if (unsent.getRowCount() >= pendingLimit) {
+            if (unsentRows.getRowCount() + rows.getRowCount() > Scratch.CHUNK_ROWS) {
                 finishSending();
             }
+            unsentRows.appendRows(rows, 0, rows.getRowCount());
         }
     }
 
     /** Sends the buffered rows. Called at the end of the stage before the operator's own. */
     public void finishSending() {
-        if (!unsent.isEmpty()) {
-            sendRows(unsent);
-            unsent.clear();
+        if (!unsentRows.isEmpty()) {
+            unsentRows.drain(this::sendChunk);
         }
     }
 
-    /** Accepts the body of a section from another shard. */
+    /** Accepts the body of a section from another shard; its array must stay unchanged until the stage ends. */
     public void receiveSection(ByteReader body) {
         if (!hasFailed()) {
-            body.readVarint();
-            body.readVarint();
-            codec.decodeBatch(body, received, pool);
-            if (received.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
-                flush();
-            }
+            receivedRuns.add(body);
         }
     }
 
     @Override
     protected void flush() {
-        if (!received.isEmpty()) {
-            scratch.forEachChunk(received, this::emit);
-            received.clear();
+        if (receivedRuns.isEmpty() && localRows.isEmpty()) {
+            return;
+        }
+        Batch chunk = scratch.allocateBatch(width);
+        localRows.drain(rows -> {
+            makeRoom(chunk, rows.getRowCount());
+            chunk.appendAll(rows);
+        });
+        for (ByteReader body : receivedRuns) {
+            body.readVarint();
+            body.readVarint();
+            makeRoom(chunk, new ByteReader(body.getArray(), body.getPosition(), body.getRemaining()).readVarintAsInt());
+            encoder.getCodec().decodeBatch(body, chunk, pool);
+        }
+        receivedRuns.clear();
+        emit(chunk);
+    }
+
+    private void makeRoom(Batch chunk, int rowCount) {
+        if (chunk.getRowCount() + rowCount > Scratch.CHUNK_ROWS) {
+            emit(chunk);
+            chunk.clear();
         }
     }
 
-    private void sendRows(Batch rows) {
-        int count = rows.getRowCount();
-        if (destinations.length < count) {
-            destinations = new int[2 * count];
-            sortedRows = new int[2 * count];
-        }
-        computeDestinations(rows);
-        int[] ends = new int[shardCount];
-        CountingSort.sortIndexes(destinations, count, ends, sortedRows);
-        for (int destination = 0, from = 0; destination < shardCount; destination++) {
-            while (from < ends[destination]) {
-                int runLength = Math.min(Scratch.CHUNK_ROWS, ends[destination] - from);
-                sendRun(rows, from, runLength, destination);
-                from += runLength;
-            }
-        }
-    }
-
-    private void computeDestinations(Batch rows) {
-        long[][] columns = Batches.projectColumns(rows, hashColumns).getColumns();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            long hash = Hashing.SEED;
-            for (long[] column : columns) {
-                hash = Hashing.combine(hash, pool.hash(column[row]));
-            }
-            destinations[row] = Hashing.getRangeIndex(hash, shardCount);
-        }
-    }
-
-    private void sendRun(Batch rows, int from, int count, int destination) {
+    private void sendChunk(Batch rows) {
         long mark = scratch.getMark();
-        Batch run = scratch.gatherRows(rows, sortedRows, from, count);
-        if (destination != context.getShard().shardIndex()) {
-            int measureCount = context.getNode().measureTypes().size();
-            outbox.addSection(destination, channel, body -> writeRows(run, measureCount, codec, pool, body));
-        } else {
-            received.appendAll(run);
-            if (received.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
-                flush();
+        int count = rows.getRowCount();
+        int[] ends = new int[shardCount];
+        int[] sortedRows = scratch.allocateIndexes();
+        CountingSort.sortIndexes(computeRuns(rows), count, ends, sortedRows);
+        Batch sorted = scratch.gatherRows(rows, sortedRows, 0, count);
+        int remoteCount = ends[shardCount - 2];
+        encoder.prepareRows(sorted, remoteCount, shardCount - 1);
+        for (int run = 0, from = 0; from < remoteCount; from = ends[run++]) {
+            if (from < ends[run]) {
+                sendRun(from, ends[run] - from, (run + shardIndex + 1) % shardCount);
             }
         }
+        localRows.appendRows(sorted, remoteCount, count);
         scratch.release(mark);
+        if (localRows.getRowCount() >= Scratch.CHUNK_ROWS) {
+            localRows.drain(this::emit);
+        }
     }
 
-    /** Writes the body of a section. */
-    static void writeRows(Batch rows, int measureCount, ColumnCodec codec, ValuePool pool, ByteWriter body) {
-        body.writeVarint(rows.getColumnCount() - measureCount).writeVarint(measureCount);
-        codec.encodeBatch(rows, pool, body);
+    /** Returns each row's run: its destination counted from the next shard, so that this shard's own run is last. */
+    private int[] computeRuns(Batch rows) {
+        int count = rows.getRowCount();
+        long[] hashes = scratch.allocateColumn();
+        Arrays.fill(hashes, 0, count, Hashing.SEED);
+        for (int column : hashColumns) {
+            long[] words = Batches.hashHandles(rows.getColumn(column), count, pool, scratch);
+            for (int row = 0; row < count; row++) {
+                hashes[row] = Hashing.combine(hashes[row], words[row]);
+            }
+        }
+        int[] runs = scratch.allocateIndexes();
+        for (int row = 0; row < count; row++) {
+            int run = Hashing.getRangeIndex(hashes[row], shardCount) - shardIndex - 1;
+            runs[row] = run + ((run >> (Integer.SIZE - 1)) & shardCount);
+        }
+        return runs;
+    }
+
+    private void sendRun(int from, int count, int destination) {
+        outbox.addSection(
+                destination, channel, body -> encoder.writeRun(from, count, writeShape(body, width, measureCount)));
+    }
+
+    /** Writes the start of a section's body. */
+    static ByteWriter writeShape(ByteWriter body, int width, int measureCount) {
+        return body.writeVarint(width - measureCount).writeVarint(measureCount);
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.exchange;
 
+import dev.lockstep.core.ValuePool;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,10 +10,16 @@ import java.util.List;
  */
 public final class Outboxes {
     private final int shardCount;
+    private final RunEncoder encoder;
     private final List<Outbox> outboxes = new ArrayList<>();
 
-    public Outboxes(int shardCount) {
+    public Outboxes(int shardCount, ValuePool pool) {
+        this.encoder = new RunEncoder(pool);
         this.shardCount = shardCount;
+    }
+
+    RunEncoder getEncoder() {
+        return encoder;
     }
 
     public Outbox getOutbox(int stage) {

@@ -37,7 +37,10 @@ public final class PayloadCombiner {
                     .drain(rows -> Section.write(
                             combined,
                             channel,
-                            body -> ExchangeOperator.writeRows(rows, sums.measureCount(), codec, pool, body))));
+                            body -> codec.encodeBatch(
+                                    rows,
+                                    pool,
+                                    ExchangeOperator.writeShape(body, rows.getColumnCount(), sums.measureCount())))));
         } catch (ArithmeticException _) {
             // The overflowing weight must reach the operator, which then fails.
             combined.clear();

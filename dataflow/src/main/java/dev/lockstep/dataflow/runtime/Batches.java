@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,22 @@ public final class Batches {
         }
         System.arraycopy(source.getWeights(), from, target.getWeights(), offset, count);
         target.setRowCount(offset + count);
+    }
+
+    /** Returns {@link ValuePool#hash} of the first {@code count} words, which is {@code words} itself without handles. */
+    public static long[] hashHandles(long[] words, int count, ValuePool pool, Scratch scratch) {
+        long minimum = 0;
+        for (int index = 0; index < count; index++) {
+            minimum = Math.min(minimum, words[index]);
+        }
+        if (Words.isInline(minimum)) {
+            return words;
+        }
+        long[] hashes = scratch.allocateColumn();
+        for (int index = 0; index < count; index++) {
+            hashes[index] = pool.hash(words[index]);
+        }
+        return hashes;
     }
 
     public static boolean containsRetraction(Batch rows) {

@@ -2,8 +2,6 @@ package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -15,7 +13,7 @@ import java.util.function.Consumer;
  */
 public final class RowAccumulator {
     private static final int MAX_EAGER_KEY_COUNT = 2500;
-    private static final int MAX_DEFERRED_CHUNK_COUNT = 128;
+    private static final int MAX_DEFERRED_ROWS = 1 << 17;
 
     /** Other operators run between two chunks of an eager table and evict it, unless it is tiny. */
     private static final int MAX_CACHED_EAGER_CAPACITY = 256;
@@ -23,18 +21,17 @@ public final class RowAccumulator {
     private static final int MAX_CACHED_DEFERRED_CAPACITY = 8192;
 
     private final AccumulatorTable table;
-    private final ArrayPool<long[]> arrays;
-    private final int width;
-    private final List<Batch> deferredChunks = new ArrayList<>();
+    private final ChunkBuffer deferredRows;
+    private final Consumer<Batch> deferredAdder;
 
     public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
-        this.table = new AccumulatorTable(keyCount, measureCount, pool, scratch);
-        this.arrays = scratch.getWordArrays();
-        this.width = keyCount + measureCount;
+        table = new AccumulatorTable(keyCount, measureCount, pool, scratch);
+        deferredRows = new ChunkBuffer(keyCount + measureCount, scratch);
+        deferredAdder = chunk -> table.addRows(chunk, MAX_CACHED_DEFERRED_CAPACITY);
     }
 
     public boolean isEmpty() {
-        return table.isEmpty() && deferredChunks.isEmpty();
+        return table.isEmpty() && deferredRows.isEmpty();
     }
 
     /** Returns the number of distinct keys at the last drain, including those whose sums were 0. */
@@ -48,11 +45,9 @@ public final class RowAccumulator {
             table.addRows(rows, MAX_CACHED_EAGER_CAPACITY);
             return;
         }
-        for (int from = 0; from < rows.getRowCount(); ) {
-            Batch chunk = getOpenChunk();
-            int count = Math.min(rows.getRowCount() - from, Scratch.CHUNK_ROWS - chunk.getRowCount());
-            Batches.appendRange(rows, from, count, chunk);
-            from += count;
+        deferredRows.appendRows(rows, 0, rows.getRowCount());
+        if (deferredRows.getRowCount() >= MAX_DEFERRED_ROWS) {
+            deferredRows.drain(deferredAdder);
         }
     }
 
@@ -63,33 +58,8 @@ public final class RowAccumulator {
 
     public void drain(int maxChunkRows, Consumer<Batch> consumer) {
         if (!isEmpty()) {
-            addDeferredChunks();
+            deferredRows.drain(deferredAdder);
             table.drain(maxChunkRows, consumer);
         }
-    }
-
-    private Batch getOpenChunk() {
-        if (deferredChunks.isEmpty() || deferredChunks.getLast().getRowCount() == Scratch.CHUNK_ROWS) {
-            if (deferredChunks.size() == MAX_DEFERRED_CHUNK_COUNT) {
-                addDeferredChunks();
-            }
-            long[][] columns = new long[width][];
-            for (int column = 0; column < width; column++) {
-                columns[column] = arrays.takeArray(Scratch.CHUNK_ROWS);
-            }
-            deferredChunks.add(new Batch(columns, arrays.takeArray(Scratch.CHUNK_ROWS), 0));
-        }
-        return deferredChunks.getLast();
-    }
-
-    private void addDeferredChunks() {
-        for (Batch chunk : deferredChunks) {
-            table.addRows(chunk, MAX_CACHED_DEFERRED_CAPACITY);
-            arrays.returnArray(chunk.getWeights(), Scratch.CHUNK_ROWS);
-            for (long[] column : chunk.getColumns()) {
-                arrays.returnArray(column, Scratch.CHUNK_ROWS);
-            }
-        }
-        deferredChunks.clear();
     }
 }
