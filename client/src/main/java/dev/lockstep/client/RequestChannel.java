@@ -15,13 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Pipelines requests on one connection. Reads are repeated after a failover; a write that was sent is not. */
 final class RequestChannel implements Connection.Handler {
-    private static final long RETRY_DELAY_MILLIS = 100;
+    private static final long MIN_RETRY_DELAY_MILLIS = 50;
+    private static final long MAX_RETRY_DELAY_MILLIS = 2000;
+    private static final int MAX_OUTSTANDING_COUNT = 2048;
 
     /** The message that ends a request, and the result pages before it. */
     record Reply(Message message, List<Message.EncodedRows> pages) {}
@@ -32,6 +35,7 @@ final class RequestChannel implements Connection.Handler {
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
         final List<Message.EncodedRows> pages = new ArrayList<>();
         boolean isSent;
+        long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
 
         Request(LongFunction<Message> messageFactory, boolean isRead) {
             this.messageFactory = messageFactory;
@@ -62,6 +66,13 @@ final class RequestChannel implements Connection.Handler {
 
     private CompletableFuture<Reply> submitRequest(Request request, Duration timeout) {
         eventLoop.execute(() -> {
+            if (requestsById.size() >= MAX_OUTSTANDING_COUNT) {
+                request.reply.completeExceptionally(LockstepException.format(
+                        ErrorCode.OVERLOADED,
+                        "the client has its limit of %d requests outstanding",
+                        MAX_OUTSTANDING_COUNT));
+                return;
+            }
             long requestId = ++lastRequestId;
             requestsById.put(requestId, request);
             var timer =
@@ -128,8 +139,11 @@ final class RequestChannel implements Connection.Handler {
         if (request.isRead && failure.code().isRetryable() && failure.code() != ErrorCode.STALENESS_EXCEEDED) {
             lastFailure = failure.toException();
             request.isSent = false;
+            request.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 2 * request.retryDelayMillis);
             eventLoop.schedule(
-                    () -> transmitRequest(failure.requestId(), request), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                    () -> transmitRequest(failure.requestId(), request),
+                    ThreadLocalRandom.current().nextLong(request.retryDelayMillis / 2, request.retryDelayMillis),
+                    TimeUnit.MILLISECONDS);
         } else {
             request.reply.completeExceptionally(failure.toException());
         }
