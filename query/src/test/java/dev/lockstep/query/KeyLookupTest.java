@@ -1,9 +1,9 @@
 package dev.lockstep.query;
 
-import com.google.common.collect.Streams;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
@@ -109,12 +109,15 @@ class KeyLookupTest {
 
     private void changeRows() {
         for (int index = 0; index < 60; index++) {
-            runScript(session, "INSERT INTO t VALUES (%d, '%s', '%s', %s, %d)".formatted(
-                    random.nextInt(12),
-                    random.nextBoolean() ? "n" + random.nextInt(3) : "a long name",
-                    random.nextBoolean() ? "a" : "b",
-                    random.nextInt(4) + (random.nextBoolean() ? ".5" : ".50"),
-                    random.nextInt(10)));
+            runScript(
+                    session,
+                    "INSERT INTO t VALUES (%d, '%s', '%s', %s, %d)"
+                            .formatted(
+                                    random.nextInt(12),
+                                    random.nextBoolean() ? "n" + random.nextInt(3) : "a long name",
+                                    random.nextBoolean() ? "a" : "b",
+                                    random.nextInt(4) + (random.nextBoolean() ? ".5" : ".50"),
+                                    random.nextInt(10)));
         }
         runScript(session, "DELETE FROM t WHERE id = " + random.nextInt(12));
     }
@@ -143,7 +146,8 @@ class KeyLookupTest {
     }
 
     private static ReadRequest createRequest(CatalogRelation relation, long timestamp, Expression filter) {
-        List<Integer> columns = IntStream.range(0, relation.columns().size()).boxed().toList();
+        List<Integer> columns =
+                IntStream.range(0, relation.columns().size()).boxed().toList();
         return new ReadRequest(relation.id(), timestamp, filter, columns, ReadRequest.START);
     }
 

@@ -1,8 +1,5 @@
 package dev.lockstep.state;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.List;
 import dev.lockstep.core.Batch;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -13,7 +10,10 @@ import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -57,12 +57,12 @@ public final class RowSnapshot {
     public static void lookUp(StateStore store, RowTable table, long timestamp, List<long[]> prefixes, Batch result) {
         RowSnapshot snapshot = new RowSnapshot(store, table, timestamp);
         int length = prefixes.getFirst().length;
-        NavigableSet<long[]> selected = new TreeSet<>((left, right) -> Arrays.compare(left, 0, length, right, 0, length));
+        NavigableSet<long[]> selected =
+                new TreeSet<>((left, right) -> Arrays.compare(left, 0, length, right, 0, length));
         selected.addAll(prefixes);
         IntSet candidates = snapshot.findCandidates(selected);
         snapshot.undoLog.visitRowEntriesAfter(timestamp, candidates, snapshot::indexEntry);
-        snapshot.appendRows(
-                candidates.toIntArray(), selected::contains, result);
+        snapshot.appendRows(candidates.toIntArray(), selected::contains, result);
     }
 
     /** Indexes a bounded number of new undo entries, and returns whether {@link #readRange} may now be called. */

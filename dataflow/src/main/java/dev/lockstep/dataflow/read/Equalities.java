@@ -62,7 +62,9 @@ final class Equalities {
                     .distinct()
                     .toList());
         }
-        return Lists.cartesianProduct(wordsByElement).stream().map(Longs::toArray).toList();
+        return Lists.cartesianProduct(wordsByElement).stream()
+                .map(Longs::toArray)
+                .toList();
     }
 
     private static Optional<Equality> matchEquality(Expression expression) {

@@ -30,7 +30,8 @@ public final class ReadRouting {
             return OptionalLong.empty();
         }
         ValuePool pool = new ValuePool();
-        List<long[]> keys = new Equalities(request.filter()).listPrefixes(key.get(), key.get().size(), pool);
+        List<long[]> keys = new Equalities(request.filter())
+                .listPrefixes(key.get(), key.get().size(), pool);
         long[] words = keys.getFirst();
         long hash = Hashing.SEED;
         for (long word : words) {

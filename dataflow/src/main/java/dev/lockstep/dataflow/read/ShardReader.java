@@ -15,7 +15,6 @@ import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -106,7 +106,10 @@ public final class CheckpointWriter implements AutoCloseable {
         return new CheckpointManifest(
                 capture.timestamp(),
                 range,
-                capture.tables().stream().map(RowCapture::getSummary).map(this::describeTable).toList(),
+                capture.tables().stream()
+                        .map(RowCapture::getSummary)
+                        .map(this::describeTable)
+                        .toList(),
                 rowParts,
                 logWriters.stream().map(writer -> writer.describe(locators)).toList(),
                 metadata);
@@ -142,8 +145,7 @@ public final class CheckpointWriter implements AutoCloseable {
     }
 
     private CheckpointManifest.Table describeTable(RowCapture.Summary table) {
-        long fullTimestamp =
-                table.isFull() ? capture.timestamp() : baseFullTimestamps.getOrDefault(table.name(), 0L);
+        long fullTimestamp = table.isFull() ? capture.timestamp() : baseFullTimestamps.getOrDefault(table.name(), 0L);
         return new CheckpointManifest.Table(
                 table.name(), table.layout(), table.isDeltaTable(), fullTimestamp, table.rowCount());
     }
