@@ -15,7 +15,7 @@ SELECT name AS rolname, superuser AS rolsuper, true AS rolinherit, superuser AS 
 FROM lockstep.users;
 
 CREATE VIEW pg_catalog.pg_settings AS
-SELECT * FROM (VALUES ('max_index_keys', '32'), ('default_transaction_isolation', 'repeatable read')) AS s (name, setting);
+SELECT * FROM (VALUES ('max_index_keys', '32'), ('default_transaction_isolation', 'read committed')) AS s (name, setting);
 
 CREATE VIEW pg_catalog.pg_am AS
 SELECT 2 AS oid, 'heap' AS amname;
