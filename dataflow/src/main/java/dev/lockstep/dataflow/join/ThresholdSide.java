@@ -111,6 +111,10 @@ final class ThresholdSide implements StoredSide {
     @Override
     public void forEachAffectedPair(Batch rightRows, int[] rightKeys, PairConsumer consumer) {
         Batch keys = Batches.projectColumns(rightRows, rightKeys);
+        if (!hasLargeGroup(keys)) {
+            forEachPair(rightRows, rightKeys, consumer);
+            return;
+        }
         long[] words = thresholds.evaluate(rightRows)[0];
         int[] others = scratch.allocateIndexes();
         int otherCount = 0;
@@ -129,6 +133,15 @@ final class ThresholdSide implements StoredSide {
             }
             consumer.acceptPairs(chunk, rowIds, probeIndexes);
         });
+    }
+
+    /** Without such a group no threshold is needed, and evaluating one can cost more than the join. */
+    private boolean hasLargeGroup(Batch keys) {
+        RowTable table = rows.getTable();
+        int[] firstRows = scratch.allocateIndexes();
+        table.findGroups(keys.getColumns(), keys.getRowCount(), firstRows);
+        return Arrays.stream(firstRows, 0, keys.getRowCount())
+                .anyMatch(row -> row != RowTable.ABSENT && table.getGroupSize(row) >= MIN_SORTED_GROUP_SIZE);
     }
 
     /** Returns whether the right rows at {@code index} and after it are the two halves of one key's update. */
