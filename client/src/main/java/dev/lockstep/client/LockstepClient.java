@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockstepClient implements AutoCloseable {
     private final Connector connector;
-    private final RequestChannel requests;
+    private final RequestChannels requests;
     private final Duration requestTimeout;
     private final LongAccumulator highestTimestamp = new LongAccumulator(Math::max, 0);
 
@@ -45,7 +45,7 @@ public final class LockstepClient implements AutoCloseable {
                 configuration.password(),
                 createSslContext(configuration),
                 configuration.threadCount());
-        requests = new RequestChannel(connector);
+        requests = new RequestChannels(connector, configuration.gateways().size());
         requestTimeout = configuration.requestTimeout();
     }
 
