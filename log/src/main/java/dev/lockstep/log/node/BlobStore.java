@@ -34,7 +34,10 @@ final class BlobStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
 
     /** Input is refused well before checkpoints are, because a checkpoint is what frees the space of old input. */
-    private static final long LIVE_RESERVED_BYTES = 256 << 20;
+    private static final long MIN_LIVE_RESERVED_BYTES = 256 << 20;
+
+    /** The reserve grows with the store, as a checkpoint does. */
+    private static final int STORED_BYTES_PER_RESERVED_BYTE = 4;
 
     private static final long BULK_RESERVED_BYTES = 32 << 20;
 
@@ -47,13 +50,14 @@ final class BlobStore {
     private final SegmentWriter bulkWriter;
     private GarbageFence fence = GarbageFence.NONE;
     private long lastSegmentNumber;
+    private long liveReservedBytes = MIN_LIVE_RESERVED_BYTES;
 
     /** {@code onDamage} receives each blob that is dropped because it failed its checksum. */
     BlobStore(Environment environment, Consumer<BlobId> onDamage) {
         this.environment = environment;
         this.onDamage = onDamage;
-        this.liveWriter = new SegmentWriter(environment, () -> createSegment(Lane.LIVE), LIVE_RESERVED_BYTES);
-        this.bulkWriter = new SegmentWriter(environment, () -> createSegment(Lane.BULK), BULK_RESERVED_BYTES);
+        this.liveWriter = new SegmentWriter(environment, () -> createSegment(Lane.LIVE), () -> liveReservedBytes);
+        this.bulkWriter = new SegmentWriter(environment, () -> createSegment(Lane.BULK), () -> BULK_RESERVED_BYTES);
     }
 
     /** Must complete before blobs are written. */
@@ -151,6 +155,7 @@ final class BlobStore {
                 .filter(segment -> segment.isSealed() && segment.isEmpty())
                 .toList()
                 .forEach(this::deleteSegment);
+        liveReservedBytes = Math.max(MIN_LIVE_RESERVED_BYTES, getStoredBytes() / STORED_BYTES_PER_RESERVED_BYTE);
     }
 
     /** Returns the live blobs of the segments that are mostly garbage. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +25,22 @@ final class SegmentWriter {
 
     private final Environment environment;
     private final Supplier<Segment> segmentFactory;
-    private final long reservedBytes;
+    private final LongSupplier reserve;
     private List<Append> queue = new ArrayList<>();
     private long queuedBytes;
     private @Nullable Segment segment;
     private boolean isSyncing;
 
-    /** Blobs are refused when they would leave less than {@code reservedBytes} free on the disk. */
-    SegmentWriter(Environment environment, Supplier<Segment> segmentFactory, long reservedBytes) {
+    /** Blobs are refused when they would leave fewer bytes than {@code reserve} free on the disk. */
+    SegmentWriter(Environment environment, Supplier<Segment> segmentFactory, LongSupplier reserve) {
         this.environment = environment;
         this.segmentFactory = segmentFactory;
-        this.reservedBytes = reservedBytes;
+        this.reserve = reserve;
     }
 
     /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
     CompletableFuture<Void> appendBlob(BlobId blob, byte[] data, BiConsumer<Segment, Location> onDurable) {
+        long reservedBytes = reserve.getAsLong();
         long freeBytes = environment.getDisk().getFreeBytes();
         if (freeBytes - queuedBytes - data.length < reservedBytes) {
             return failedFuture(LockstepException.format(

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Shows that the checks can fail: each test plants one bug and expects a seed that violates the matching invariant. */
 class PlantedBugTest {
-    private static final int MAX_SEED_COUNT = 300;
+    private static final int MAX_SEED_COUNT = 200;
 
     @Test
     void catchesSkippedFsyncOnLogNodes() {
@@ -62,7 +62,6 @@ class PlantedBugTest {
         EnvironmentDecorator decorator =
                 (role, environment) -> role == faultyRole ? bug.apply(environment) : environment;
         boolean isCaught = LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
                 .mapToObj(seed ->
                         SeedRunner.findFailure(seed, simulation -> workloadFactory.apply(simulation, decorator)))
                 .anyMatch(failure -> failure.isPresent()

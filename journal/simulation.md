@@ -1,0 +1,30 @@
+# The simulation: what it found
+
+## Design
+
+The oracle reads the order of transactions from the sequencers, as an ordinary client on a machine without faults, and evaluates
+each view in plain Java. Checking against the log and not against acknowledgments means that a transaction with an unknown
+outcome needs no special case. Bugs are planted by wrapping a process's network or disk, so the product has no switches.
+
+A second workload leaves out the workers and gateways. It runs about three times as many seeds a second, with more snapshots and
+more garbage collection in each.
+
+## Random faults were too weak for the restart gate
+
+With the gate removed, only 7 of 400 seeds failed: the loss needs an entry on a bare majority, a lost disk on one holder and a
+failover, all within a few hundred milliseconds. One composite fault that arranges those three steps raised that to 27 of 200.
+
+## Bugs found
+
+| Bug | Effect | Seeds |
+|---|---|---|
+| A merged feed cached the empty encoding of an interval whose rows cancelled, and sent it again for the next interval. | Wrong answer | 1 in 1,500 |
+| Exchange messages named no destination group. A worker that had moved to another group counted messages for its old one, finished a round early and dropped parcels. The replicas' checksums differed only some timestamps after publication. | Wrong answer | 2 in 10,000, both with 18 groups |
+| A strict read that a restore overtook failed with a code that says not to retry. | Needless error | 3 in 160 |
+| A worker took a minute to give up on a deleted checkpoint while a log node was dead. | Slow recovery | 1 in 10,000 |
+| Two ways in which the sequencers never elected a leader; see [sequencer.md](sequencer.md). | Stall | 1 in 2,000 and 1 in 10,000 |
+
+The exchange bug needed a cluster with several hops, which only 1 seed in 100 had. That is now 1 in 50.
+
+One check was wrong: it required every worker to serve or be a spare at the end, but a former straggler is kept out of the
+groups for 10 minutes by design. It now accepts a straggler that is in no group.
