@@ -31,6 +31,7 @@
     <module>simulation</module>
     <module>conformance</module>
     <module>benchmarks</module>
+    <module>verifier</module>
     <module>cli</module>
   </modules>
 
@@ -149,6 +150,11 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
+        <groupId>dev.lockstep</groupId>
+        <artifactId>lockstep-verifier</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
         <version>4.2.21.Final</version>
@@ -255,6 +261,11 @@
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
         <version>1.87</version>
+      </dependency>
+      <dependency>
+        <groupId>org.checkerframework</groupId>
+        <artifactId>checker-qual</artifactId>
+        <version>3.55.1</version>
       </dependency>
       <dependency>
         <groupId>org.codehaus.janino</groupId>

@@ -6,6 +6,7 @@ import dev.lockstep.cli.cluster.ClusterCommand;
 import dev.lockstep.cli.node.CertificatesCommand;
 import dev.lockstep.cli.node.NodeCommand;
 import dev.lockstep.cli.options.DurationConverter;
+import dev.lockstep.cli.verify.VerifyCommand;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.transport.Address;
@@ -29,7 +30,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             CertificatesCommand.class,
-            BenchCommand.class
+            BenchCommand.class,
+            VerifyCommand.class
         })
 public final class Main {
     private Main() {}

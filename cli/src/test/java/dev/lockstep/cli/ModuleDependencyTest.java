@@ -41,7 +41,7 @@ final class ModuleDependencyTest {
                     .put("server", List.of("gateway", "pgwire", "connectors"))
                     .put("benchmarks", List.of("query", "client"))
                     .put("verifier", List.of())
-                    .put("cli", List.of("server", "benchmarks", "verifier"))
+                    .put("cli", List.of("server", "benchmarks", "verifier", "testing"))
                     .buildOrThrow();
 
     private static final JavaClasses CLASSES = new ClassFileImporter()

@@ -26,6 +26,10 @@ public final class TemporaryCluster implements AutoCloseable {
         return temporary;
     }
 
+    public Path getDirectory() {
+        return directory;
+    }
+
     public LocalCluster getCluster() {
         return cluster;
     }

@@ -35,12 +35,16 @@ public final class LocalClusterOptions {
             description = "An option of 'lockstep node' for every node, such as threads=4.")
     private Map<String, String> nodeOptions = new LinkedHashMap<>();
 
+    public static Path getLauncher() {
+        return Path.of(System.getProperty("lockstep.home", "."), "bin", "lockstep");
+    }
+
     public void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
         Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
         counts.compute(NodeRole.WORKER, (_, _) -> workerCount);
         counts.compute(NodeRole.GATEWAY, (_, _) -> gatewayCount);
         counts.compute(NodeRole.LOG, (_, _) -> logNodeCount);
         counts.compute(NodeRole.SEQUENCER, (_, _) -> sequencerCount);
-        cluster.start(Path.of(System.getProperty("lockstep.home", "."), "bin", "lockstep"), counts, nodeOptions);
+        cluster.start(getLauncher(), counts, nodeOptions);
     }
 }

@@ -1,0 +1,23 @@
+package dev.lockstep.verifier;
+
+import dev.lockstep.verifier.fault.Fault;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The parameters of a run.
+ *
+ * @param clientCount the number of producers, of readers and of subscribers
+ * @param maxVisibleLatency the bound on the 99th percentile, if the run is to enforce one
+ */
+public record Settings(
+        Duration duration,
+        double transactionsPerSecond,
+        int clientCount,
+        long seed,
+        Set<Fault> faults,
+        Duration recoveryTimeout,
+        Duration sampleInterval,
+        Duration reportInterval,
+        Optional<Duration> maxVisibleLatency) {}

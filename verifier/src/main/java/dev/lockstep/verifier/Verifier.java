@@ -1,0 +1,224 @@
+package dev.lockstep.verifier;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.verifier.actor.ActorGroup;
+import dev.lockstep.verifier.actor.Context;
+import dev.lockstep.verifier.actor.Producer;
+import dev.lockstep.verifier.actor.ProducerSession;
+import dev.lockstep.verifier.actor.Reader;
+import dev.lockstep.verifier.actor.ReferenceSubscriber;
+import dev.lockstep.verifier.actor.RefusalProbe;
+import dev.lockstep.verifier.actor.SqlWriter;
+import dev.lockstep.verifier.actor.Subscriber;
+import dev.lockstep.verifier.actor.ViewDefiner;
+import dev.lockstep.verifier.check.CheckerLoop;
+import dev.lockstep.verifier.check.HistoryChecker;
+import dev.lockstep.verifier.fault.FaultInjector;
+import dev.lockstep.verifier.fault.LocalCluster;
+import dev.lockstep.verifier.history.Findings;
+import dev.lockstep.verifier.history.History;
+import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.history.Timing;
+import dev.lockstep.verifier.model.Change;
+import dev.lockstep.verifier.model.OrderWitness;
+import dev.lockstep.verifier.oracle.PostgresOracle;
+import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.workload.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One run: it creates the schema, loads the initial data, runs the clients and the faults, and then requires the
+ * cluster to recover and every client to catch up. It uses only the cluster's documented interfaces.
+ */
+public final class Verifier {
+    private static final Duration FAULT_GAP = Duration.ofSeconds(1);
+    private static final int SQL_WRITER_COUNT = 2;
+    private static final int MERGED_INTERVAL_MILLIS = 250;
+
+    private final Settings settings;
+    private final Workload workload;
+    private final PostgresOracle oracle;
+    private final Optional<LocalCluster> cluster;
+    private final Findings findings;
+    private final HistoryChecker checker;
+    private final Context context;
+    private final Random seeds;
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final ReferenceSubscriber reference;
+    private final ProgressMonitor monitor;
+    private long trafficNanos;
+
+    /** {@code cluster} is needed to inject faults and to measure resources. */
+    public Verifier(
+            Settings settings,
+            Workload workload,
+            PostgresOracle oracle,
+            List<Gateway> gateways,
+            Optional<LocalCluster> cluster,
+            Consumer<String> log) {
+        this.settings = settings;
+        this.workload = workload;
+        this.oracle = oracle;
+        this.cluster = cluster;
+        this.findings = new Findings(log);
+        History history = new History(findings);
+        Timing timing = new Timing();
+        this.checker = new HistoryChecker(oracle.getSchema(), history, timing, findings);
+        this.context = new Context(
+                oracle.getSchema(),
+                new CopyOnWriteArrayList<>(gateways),
+                history,
+                timing,
+                findings,
+                checker::getTableRowCount);
+        this.seeds = new Random(settings.seed());
+        this.reference = new ReferenceSubscriber(context, new Random(seeds.nextLong()));
+        this.monitor = new ProgressMonitor(context, cluster, settings.reportInterval());
+    }
+
+    /** Drops its relations afterwards, unless it has found a violation. */
+    public Report runVerification() throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        SchemaInstaller installer = new SchemaInstaller(context, settings.recoveryTimeout());
+        installer.createRelations();
+        try (ActorGroup monitors = new ActorGroup(findings);
+                ActorGroup observers = new ActorGroup(findings);
+                ActorGroup writers = new ActorGroup(findings);
+                CheckerLoop loop = new CheckerLoop(checker, oracle, findings, settings.sampleInterval())) {
+            monitors.startActor(reference);
+            monitors.startActor(monitor);
+            waitUntil(() -> reference.getCursor() != 0, "the first snapshot arrived");
+            loadInitialData();
+            runTraffic(observers, writers, loop);
+            finishHistory(observers, writers, loop);
+        } catch (IOException | TimeoutException failure) {
+            findings.addViolation(Promise.RECOVERY, failure.toString());
+        }
+        Report report = createReport();
+        if (report.passed()) {
+            installer.dropRelations();
+        }
+        return report;
+    }
+
+    private void loadInitialData() throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        ProducerSession session = new ProducerSession(context, createRandom());
+        try (Stream<List<Change>> initialData = workload.openInitialData()) {
+            for (var transactions = Stream.concat(Stream.of(List.of(OrderWitness.INITIAL_ROW)), initialData)
+                            .iterator();
+                    transactions.hasNext(); ) {
+                List<Change> changes = transactions.next();
+                var commit = new FutureTask<>(() -> {
+                    session.commitTransactions(List.of(changes));
+                    return null;
+                });
+                Thread.startVirtualThread(commit);
+                try {
+                    commit.get(settings.recoveryTimeout().toMillis(), TimeUnit.MILLISECONDS);
+                } finally {
+                    commit.cancel(true);
+                }
+            }
+        }
+        long loadedTimestamp = context.history().getKnownTimestamp();
+        waitUntil(() -> checker.getCheckedTimestamp() >= loadedTimestamp, "the initial data was visible");
+        context.timing().resetSummaries();
+        findings.logMessage("loaded %d rows; traffic begins".formatted(checker.getTableRowCount()));
+    }
+
+    private void runTraffic(ActorGroup observers, ActorGroup writers, CheckerLoop loop)
+            throws IOException, InterruptedException, TimeoutException {
+        FaultInjector injector = cluster.isEmpty()
+                ? null
+                : new FaultInjector(
+                        cluster.get(), context, createRandom(), settings.faults(), settings.recoveryTimeout());
+        startClients(observers, writers, () -> injector != null && injector.isResizing());
+        long startNanos = System.nanoTime();
+        while (trafficNanos < settings.duration().toNanos()) {
+            Thread.sleep(FAULT_GAP);
+            loop.checkRunning();
+            if (injector != null && !settings.faults().isEmpty()) {
+                injector.injectNextFault();
+            }
+            trafficNanos = System.nanoTime() - startNanos;
+        }
+        if (injector != null) {
+            injector.waitUntilHealthy();
+        }
+        trafficNanos = System.nanoTime() - startNanos;
+    }
+
+    private void startClients(ActorGroup observers, ActorGroup writers, BooleanSupplier isResizing) {
+        for (int index = 0; index < settings.clientCount(); index++) {
+            writers.startActor(new Producer(
+                    context, workload, createRandom(), settings.transactionsPerSecond() / settings.clientCount()));
+            observers.startActor(new Reader(context, createRandom()));
+            subscribers.add(new Subscriber(context, createRandom(), index % 3 == 2 ? MERGED_INTERVAL_MILLIS : 0));
+        }
+        subscribers.forEach(observers::startActor);
+        for (int index = 0; index < SQL_WRITER_COUNT; index++) {
+            writers.startActor(new SqlWriter(context, workload, createRandom()));
+        }
+        writers.startActor(new RefusalProbe(context, createRandom()));
+        writers.startActor(new ViewDefiner(context, createRandom(), isResizing));
+    }
+
+    private void finishHistory(ActorGroup observers, ActorGroup writers, CheckerLoop loop)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        findings.logMessage("traffic ends; waiting for all clients to catch up");
+        writers.stopActors(settings.recoveryTimeout());
+        Iterator<Gateway> gateways = Iterables.cycle(context.gateways()).iterator();
+        waitUntil(() -> context.readStrictTimestamp(gateways.next()) > 0, "a strict read succeeded");
+        long writtenTimestamp = context.history().getKnownTimestamp();
+        waitUntil(
+                () -> subscribers.stream().allMatch(subscriber -> subscriber.getCursor() >= writtenTimestamp),
+                "all subscribers caught up");
+        observers.stopActors(settings.recoveryTimeout());
+        long finalTimestamp = context.history().getKnownTimestamp();
+        waitUntil(() -> reference.getCursor() >= finalTimestamp, "the reference feed caught up");
+
+        loop.finishAt(finalTimestamp);
+    }
+
+    private Report createReport() {
+        Timing.Summary timing = context.timing().summarizeTotal();
+        settings.maxVisibleLatency()
+                .filter(bound -> timing.visibleP99Millis() > bound.toMillis())
+                .ifPresent(bound -> findings.addViolation(
+                        Promise.FRESHNESS,
+                        "visibleP99Millis=%d exceeds %d".formatted(timing.visibleP99Millis(), bound.toMillis())));
+        long violationCount = findings.getViolationCount();
+        long rate = trafficNanos == 0 ? 0 : Math.round(findings.getCount("transactions") * 1e9 / trafficNanos);
+        return new Report(
+                violationCount == 0,
+                settings.seed(),
+                rate,
+                timing,
+                findings.getCounts(),
+                monitor.getIntervals(),
+                violationCount,
+                findings.getViolations());
+    }
+
+    private void waitUntil(Polling.Condition condition, String description)
+            throws IOException, InterruptedException, TimeoutException {
+        Polling.waitUntil(condition, settings.recoveryTimeout(), () -> description);
+    }
+
+    private Random createRandom() {
+        return new Random(seeds.nextLong());
+    }
+}

@@ -1,0 +1,80 @@
+package dev.lockstep.verifier.actor;
+
+import dev.lockstep.verifier.history.Findings;
+import dev.lockstep.verifier.history.History;
+import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.Timing;
+import dev.lockstep.verifier.model.OrderWitness;
+import dev.lockstep.verifier.model.Schema;
+import dev.lockstep.verifier.model.Selection;
+import dev.lockstep.verifier.model.View;
+import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.ReadRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * What all actors of a run share.
+ *
+ * @param gateways thread-safe, because a fault may add one
+ * @param tableRowCount the current size of all tables
+ */
+public record Context(
+        Schema schema,
+        List<Gateway> gateways,
+        History history,
+        Timing timing,
+        Findings findings,
+        LongSupplier tableRowCount) {
+    static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Tables above this size are not read whole. */
+    private static final long MAX_SCANNED_ROW_COUNT = 200_000;
+
+    Gateway pickGateway(Random random) {
+        return gateways.get(random.nextInt(gateways.size()));
+    }
+
+    boolean canScanTables() {
+        return tableRowCount.getAsLong() <= MAX_SCANNED_ROW_COUNT;
+    }
+
+    View pickView(Random random) {
+        List<View> views =
+                schema.getViews(random.nextInt(20) == 0 && canScanTables() ? View.Kind.MIRROR : View.Kind.QUERY);
+        return views.isEmpty() ? getWitnessSelection().view() : views.get(random.nextInt(views.size()));
+    }
+
+    /** Picks up to 4 different views, each whole or filtered. */
+    List<Selection> pickSelections(Random random) {
+        return Stream.generate(() -> pickView(random))
+                .limit(random.nextInt(1, 5))
+                .distinct()
+                .map(view -> new Selection(view, view.name(), random.nextInt(3) == 0))
+                .toList();
+    }
+
+    /** Returns a one-row view that changes with every transaction and is never in error. */
+    public Selection getWitnessSelection() {
+        return Selection.selectAll(schema.getMirror(OrderWitness.TABLE_NAME));
+    }
+
+    /** Returns the timestamp of a strict read, which is recorded and checked like any other. */
+    public long readStrictTimestamp(Gateway gateway) throws IOException, InterruptedException {
+        ReadRequest request = ReadRequest.createStrict(List.of(getWitnessSelection()));
+        long lowerTimestamp = history.getKnownTimestamp();
+        ReadRequest.Result result = gateway.getHttp().readRelations(request, READ_TIMEOUT);
+        recordRead("a strict read on " + gateway, lowerTimestamp, result);
+        return result.timestamp();
+    }
+
+    void recordRead(String source, long lowerTimestamp, ReadRequest.Result result) {
+        history.recordObservation(
+                new Observation.Contents(source, lowerTimestamp, result.timestamp(), result.digests()));
+    }
+}

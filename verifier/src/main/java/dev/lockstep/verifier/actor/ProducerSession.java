@@ -1,0 +1,131 @@
+package dev.lockstep.verifier.actor;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import dev.lockstep.verifier.history.Acknowledgments;
+import dev.lockstep.verifier.history.Position;
+import dev.lockstep.verifier.model.Change;
+import dev.lockstep.verifier.model.OrderWitness;
+import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.HttpConnection;
+import dev.lockstep.verifier.protocol.JsonText;
+import dev.lockstep.verifier.protocol.SubmitReply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One producer id. It sends each batch until all of it is acknowledged, through any gateway, and records the commits. */
+public final class ProducerSession {
+    private static final Duration BASE_TIMEOUT = Duration.ofSeconds(2);
+    private static final int BYTES_PER_TIMEOUT_MILLI = 2_000;
+
+    /** An acknowledged batch. */
+    record Batch(long firstSequence, List<List<Change>> transactions, List<Position> positions, long submittedNanos) {}
+
+    private final Context context;
+    private final Random random;
+    private final String producerId = "verify-" + UUID.randomUUID();
+    private Gateway gateway;
+    private long nextSequence = 1;
+    private Position lastPosition = Position.START;
+
+    public ProducerSession(Context context, Random random) {
+        this.context = context;
+        this.random = random;
+        this.gateway = context.pickGateway(random);
+    }
+
+    /** Adds the witness's increment to each transaction, and commits them. */
+    public void commitTransactions(List<List<Change>> transactions) throws InterruptedException {
+        commitBatch(transactions, List.of());
+    }
+
+    /** Also sends {@code refusedSuffix} after them, whose first transaction must be refused as malformed. */
+    Batch commitBatch(List<List<Change>> bareTransactions, List<List<Change>> refusedSuffix)
+            throws InterruptedException {
+        List<List<Change>> transactions =
+                bareTransactions.stream().map(ProducerSession::addWitness).toList();
+        Acknowledgments acknowledgments = new Acknowledgments(
+                producerId, nextSequence, transactions, lastPosition, context.history(), context.findings());
+        long submittedNanos = System.nanoTime();
+        while (acknowledgments.getPositions().size() < transactions.size()) {
+            int offset = random.nextInt(acknowledgments.getPositions().size() + 1);
+            sendBatch(acknowledgments, offset, transactions.subList(offset, transactions.size()), refusedSuffix);
+        }
+        Batch batch = new Batch(nextSequence, transactions, acknowledgments.getPositions(), submittedNanos);
+        nextSequence += transactions.size();
+        lastPosition = batch.positions().getLast();
+        return batch;
+    }
+
+    /** Sends lines that must not commit anything new, and returns the first reply that is not a retryable error. */
+    SubmitReply sendUntilAnswered(long sequence, List<List<Change>> transactions) throws InterruptedException {
+        byte[] body = JsonText.formatTransactions(transactions);
+        while (true) {
+            try {
+                SubmitReply reply = HttpConnection.awaitReply(
+                        context.pickGateway(random).getHttp().submitTransactions(producerId, sequence, body),
+                        getTimeout(body));
+                if (!reply.isRetryable()) {
+                    return reply;
+                }
+            } catch (IOException _) {
+                context.findings().incrementCount("retryable_failures");
+            }
+            Thread.sleep(Context.RETRY_DELAY);
+        }
+    }
+
+    String getProducerId() {
+        return producerId;
+    }
+
+    long getNextSequence() {
+        return nextSequence;
+    }
+
+    static List<Change> addWitness(List<Change> changes) {
+        return ImmutableList.<Change>builder()
+                .addAll(changes)
+                .add(OrderWitness.INCREMENT)
+                .build();
+    }
+
+    private void sendBatch(
+            Acknowledgments acknowledgments,
+            int offset,
+            List<List<Change>> transactions,
+            List<List<Change>> refusedSuffix)
+            throws InterruptedException {
+        byte[] body = JsonText.formatTransactions(ImmutableList.copyOf(Iterables.concat(transactions, refusedSuffix)));
+        long sequence = nextSequence + offset;
+        Function<Gateway, CompletableFuture<Boolean>> send = target -> target.getHttp()
+                .submitTransactions(producerId, sequence, body)
+                .thenApply(reply -> acknowledgments.recordReply(offset, !refusedSuffix.isEmpty(), reply));
+        if (random.nextInt(50) == 0) {
+            context.findings().incrementCount("concurrent_duplicate_requests");
+            var _ = send.apply(context.pickGateway(random));
+        }
+        boolean isComplete;
+        try {
+            isComplete = HttpConnection.awaitReply(send.apply(gateway), getTimeout(body));
+        } catch (IOException _) {
+            isComplete = false;
+        }
+        if (!isComplete) {
+            context.findings().incrementCount("producer_retries");
+            Thread.sleep(Context.RETRY_DELAY);
+        }
+        if (!isComplete || random.nextInt(20) == 0) {
+            gateway = context.pickGateway(random);
+        }
+    }
+
+    private static Duration getTimeout(byte[] body) {
+        return BASE_TIMEOUT.plusMillis(body.length / BYTES_PER_TIMEOUT_MILLI);
+    }
+}

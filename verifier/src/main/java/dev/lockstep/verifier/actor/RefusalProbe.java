@@ -1,0 +1,112 @@
+package dev.lockstep.verifier.actor;
+
+import com.google.common.collect.ImmutableList;
+import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.model.Change;
+import dev.lockstep.verifier.model.OrderWitness;
+import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.HttpConnection;
+import dev.lockstep.verifier.protocol.JsonText;
+import dev.lockstep.verifier.protocol.RequestException;
+import dev.lockstep.verifier.protocol.SubmitReply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends what must be refused: malformed transactions, truncated uploads, sequence gaps and wrong passwords. Each of
+ * them increments the order witness, so the table check fails if any part is applied.
+ */
+public final class RefusalProbe implements Actor {
+    private static final Duration STEP_DELAY = Duration.ofSeconds(1);
+    private static final int TRUNCATED_CHANGE_COUNT = 30_000;
+    private static final ImmutableList<List<Change>> EMPTY_TRANSACTION = ImmutableList.of(List.of());
+    private static final ImmutableList<Change> MALFORMED_CHANGES = ImmutableList.of(
+            Change.createInsert("verify_undefined", Map.of("id", "1")),
+            Change.createInsert(OrderWitness.TABLE_NAME, Map.of("id", "1")),
+            Change.createUpdate(OrderWitness.TABLE_NAME, Map.of("id", "0"), Map.of("undefined", "1"), Map.of()),
+            Change.createUpdate(OrderWitness.TABLE_NAME, Map.of("id", "0"), Map.of("sql_count", "text"), Map.of()));
+
+    private final Context context;
+    private final Random random;
+
+    public RefusalProbe(Context context, Random random) {
+        this.context = context;
+        this.random = random;
+    }
+
+    @Override
+    public void runStep() throws IOException, InterruptedException {
+        Thread.sleep(STEP_DELAY);
+        ProducerSession session = new ProducerSession(context, random);
+        Change malformed = MALFORMED_CHANGES.get(random.nextInt(MALFORMED_CHANGES.size()));
+        session.commitBatch(
+                EMPTY_TRANSACTION,
+                List.of(List.of(OrderWitness.INCREMENT, malformed), List.of(OrderWitness.INCREMENT)));
+        context.findings().incrementCount("malformed_transactions");
+        sendTruncatedUpload(session);
+        session.commitTransactions(EMPTY_TRANSACTION);
+        checkGap(session);
+        checkLastSequence(session);
+        checkWrongPassword();
+    }
+
+    private void sendTruncatedUpload(ProducerSession session) throws InterruptedException {
+        byte[] body = JsonText.formatTransactions(
+                List.of(Collections.nCopies(TRUNCATED_CHANGE_COUNT, OrderWitness.INCREMENT)));
+        int length = random.nextInt(body.length / 3, body.length - 2);
+        CompletableFuture<SubmitReply> upload = context.pickGateway(random)
+                .getHttp()
+                .submitTruncated(session.getProducerId(), session.getNextSequence(), body, length);
+        try {
+            SubmitReply reply = HttpConnection.awaitReply(upload, Context.READ_TIMEOUT);
+            checkRefused(reply.positions().isEmpty(), "a truncated upload got " + reply);
+        } catch (IOException _) {
+            context.findings().incrementCount("truncated_uploads");
+        }
+    }
+
+    /** The producer sends nothing after this, so a delayed copy of the request still leaves a gap. */
+    private void checkGap(ProducerSession session) throws InterruptedException {
+        SubmitReply reply =
+                session.sendUntilAnswered(session.getNextSequence() + 1, List.of(List.of(OrderWitness.INCREMENT)));
+        checkRefused(reply.getErrorCode().equals("sequence_gap"), "a sequence gap got " + reply);
+        context.findings().incrementCount("sequence_gaps");
+    }
+
+    private void checkLastSequence(ProducerSession session) throws IOException, InterruptedException {
+        long lastSequence =
+                context.pickGateway(random).getHttp().getLastSequence(session.getProducerId(), Context.READ_TIMEOUT);
+        checkRefused(
+                lastSequence == session.getNextSequence() - 1,
+                "producer=%s has last_sequence=%d, expected %d"
+                        .formatted(session.getProducerId(), lastSequence, session.getNextSequence() - 1));
+    }
+
+    private void checkWrongPassword() throws IOException, InterruptedException {
+        try (Gateway gateway = context.pickGateway(random).createWithWrongPassword()) {
+            if (random.nextBoolean()) {
+                gateway.openSql(Context.READ_TIMEOUT).close();
+            } else {
+                gateway.getHttp().getLastSequence("verify", Context.READ_TIMEOUT);
+            }
+            context.findings().addViolation(Promise.ACCESS, "gateway=%s accepts a wrong password".formatted(gateway));
+        } catch (RequestException failure) {
+            if (!Set.of("authentication_failed", "28P01").contains(failure.getCode())) {
+                throw failure;
+            }
+            context.findings().incrementCount("wrong_passwords");
+        }
+    }
+
+    private void checkRefused(boolean isRefused, String message) {
+        if (!isRefused) {
+            context.findings().addViolation(Promise.EXACTLY_ONCE_INPUT, message);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.lockstep.verifier.check;
+
+import dev.lockstep.verifier.history.Findings;
+import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.model.Digest;
+import dev.lockstep.verifier.model.Selection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+
+/** Compares what readers and subscribers saw with the reference feed at the same timestamp. */
+final class ObservationChecker {
+    private final NavigableMap<Long, List<ReferenceViews.ViewState>> timeline;
+    private final Findings findings;
+
+    ObservationChecker(ReferenceViews reference, Findings findings) {
+        this.timeline = reference.getTimeline();
+        this.findings = findings;
+    }
+
+    void checkObservation(Observation observation) {
+        switch (observation) {
+            case Observation.Contents contents -> checkContents(contents);
+            case Observation.Succession succession -> checkSuccession(succession);
+            case Observation.Failure failure -> checkFailure(failure);
+        }
+    }
+
+    private void checkContents(Observation.Contents contents) {
+        if (contents.timestamp() < contents.lowerTimestamp()) {
+            findings.addViolation(
+                    Promise.READ_TIMESTAMPS,
+                    "%s used timestamp=%d, below lowerTimestamp=%d"
+                            .formatted(contents.source(), contents.timestamp(), contents.lowerTimestamp()));
+        }
+        List<ReferenceViews.ViewState> states = timeline.get(contents.timestamp());
+        if (states == null) {
+            findings.addViolation(
+                    Promise.CONSISTENT_READS,
+                    "%s saw timestamp=%d, which the reference feed lacks"
+                            .formatted(contents.source(), contents.timestamp()));
+            return;
+        }
+        contents.digests().forEach((selection, actual) -> {
+            Optional<Digest> expected = getDigest(states, selection);
+            if (!actual.equals(expected)) {
+                findings.addViolation(
+                        Promise.CONSISTENT_READS,
+                        "%s saw %s at timestamp=%d as %s; the reference feed has %s"
+                                .formatted(
+                                        contents.source(),
+                                        selection,
+                                        contents.timestamp(),
+                                        describeDigest(actual),
+                                        describeDigest(expected)));
+            }
+        });
+        findings.addCount("view_contents_compared", contents.digests().size());
+    }
+
+    private void checkSuccession(Observation.Succession succession) {
+        Long expected = timeline.higherKey(succession.previousTimestamp());
+        if (expected == null || expected != succession.timestamp()) {
+            findings.addViolation(
+                    Promise.EXACTLY_ONCE_FEEDS,
+                    "%s: the next timestamp of the reference feed is %d".formatted(succession, expected));
+        }
+    }
+
+    private void checkFailure(Observation.Failure failure) {
+        long lowerTimestamp = Math.min(failure.lowerTimestamp(), failure.timestamp());
+        boolean isExplained = timeline.subMap(lowerTimestamp, true, failure.timestamp(), true).values().stream()
+                .anyMatch(states -> failure.selections().stream()
+                        .anyMatch(selection -> getDigest(states, selection).isEmpty()));
+        if (!isExplained) {
+            findings.addViolation(Promise.CONSISTENT_READS, "no view was in error during " + failure);
+        }
+        findings.incrementCount("reads_of_failed_views");
+    }
+
+    private static Optional<Digest> getDigest(List<ReferenceViews.ViewState> states, Selection selection) {
+        return states.get(selection.view().index()).getDigest(selection.isFiltered());
+    }
+
+    private static String describeDigest(Optional<Digest> digest) {
+        return digest.map(Digest::toString).orElse("an error");
+    }
+}

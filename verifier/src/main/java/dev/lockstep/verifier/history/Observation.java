@@ -1,0 +1,31 @@
+package dev.lockstep.verifier.history;
+
+import dev.lockstep.verifier.model.Digest;
+import dev.lockstep.verifier.model.Selection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a client saw. It is checked once the reference feed has reached {@link #timestamp}. */
+public sealed interface Observation {
+    /** Describes the client and its gateway. */
+    String source();
+
+    long timestamp();
+
+    /**
+     * The contents of relations at one timestamp.
+     *
+     * @param lowerTimestamp the lowest timestamp that the read was permitted to use
+     * @param digests empty for a relation that was reported to be in error
+     */
+    record Contents(String source, long lowerTimestamp, long timestamp, Map<Selection, Optional<Digest>> digests)
+            implements Observation {}
+
+    /** Two consecutive events of a feed that does not merge timestamps. */
+    record Succession(String source, long previousTimestamp, long timestamp) implements Observation {}
+
+    /** A read that failed for good, so one of its views must be in error between the two timestamps. */
+    record Failure(String source, long lowerTimestamp, long timestamp, List<Selection> selections, String message)
+            implements Observation {}
+}

@@ -1,0 +1,35 @@
+package dev.lockstep.verifier.model;
+
+import java.util.Map;
+
+/**
+ * One change, in the shape of the HTTP interface. Values are text, or {@link Column#NULL}.
+ *
+ * @param key the columns that a row must equal; other columns than the primary key need the SQL interface
+ * @param values the inserted row, or the columns that an update sets
+ */
+public record Change(
+        Operation operation,
+        String table,
+        Map<String, String> key,
+        Map<String, String> values,
+        Map<String, String> increments) {
+    public enum Operation {
+        INSERT,
+        UPDATE,
+        DELETE
+    }
+
+    public static Change createInsert(String table, Map<String, String> row) {
+        return new Change(Operation.INSERT, table, Map.of(), row, Map.of());
+    }
+
+    public static Change createUpdate(
+            String table, Map<String, String> key, Map<String, String> values, Map<String, String> increments) {
+        return new Change(Operation.UPDATE, table, key, values, increments);
+    }
+
+    public static Change createDelete(String table, Map<String, String> key) {
+        return new Change(Operation.DELETE, table, key, Map.of(), Map.of());
+    }
+}

@@ -1,0 +1,21 @@
+package dev.lockstep.verifier.model;
+
+/**
+ * What a client reads or subscribes to: a relation that must equal {@code view}, whole or filtered.
+ *
+ * @param relationName the view's name, or that of a relation with an equivalent definition
+ */
+public record Selection(View view, String relationName, boolean isFiltered) {
+    public static Selection selectAll(View view) {
+        return new Selection(view, view.name(), false);
+    }
+
+    public String getQuery() {
+        return "SELECT * FROM " + relationName + (isFiltered ? " WHERE " + view.getFilter() : "");
+    }
+
+    @Override
+    public String toString() {
+        return getQuery();
+    }
+}

@@ -1,0 +1,40 @@
+package dev.lockstep.verifier.model;
+
+import java.util.List;
+
+/** A materialized view that the verifier creates. {@code index} is its position in the schema. */
+public record View(int index, String name, Kind kind, String query, List<Column> columns) {
+    public enum Kind {
+        /** A view of the workload; PostgreSQL is its oracle. */
+        QUERY,
+        /** All rows of one table; the table model is its oracle. */
+        MIRROR,
+        /** The rows of {@code lockstep.missed_updates}. */
+        MISSED_UPDATES
+    }
+
+    public boolean isInvariant() {
+        return name.contains("invariant_");
+    }
+
+    /** Returns a SQL predicate on the first column, which is true for the rows that {@link #matchesFilter} accepts. */
+    public String getFilter() {
+        Column column = columns.getFirst();
+        String template =
+                column.isInteger() ? "\"%s\" %% 2 = 0" : isText(column) ? "\"%s\" < 'm'" : "\"%s\" IS NOT NULL";
+        return template.formatted(column.name());
+    }
+
+    public boolean matchesFilter(Row row) {
+        Column column = columns.getFirst();
+        String value = row.getValue(0);
+        if (value.equals(Column.NULL)) {
+            return false;
+        }
+        return column.isInteger() ? Long.parseLong(value) % 2 == 0 : !isText(column) || value.compareTo("m") < 0;
+    }
+
+    private static boolean isText(Column column) {
+        return column.type().equals("text");
+    }
+}

@@ -1,0 +1,26 @@
+package dev.lockstep.verifier.protocol;
+
+import java.io.IOException;
+
+/** An error reply from a gateway. A broken connection or a timeout is a plain {@link IOException}. */
+public final class RequestException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final String code;
+    private final boolean isRetryable;
+
+    /** {@code code} is an error code of the HTTP interface, or a SQLSTATE. */
+    public RequestException(String code, String message, boolean isRetryable) {
+        super(code + ": " + message);
+        this.code = code;
+        this.isRetryable = isRetryable;
+    }
+
+    public String getCode() {
+        return code;
+    }
+
+    public static boolean isPermanent(IOException failure) {
+        return failure instanceof RequestException exception && !exception.isRetryable;
+    }
+}
