@@ -43,7 +43,8 @@ public final class Waiter {
         awaited = copy;
         try {
             checkCanceled();
-            return copy.get(getRemainingNanos(), TimeUnit.NANOSECONDS);
+            // A timed wait costs a virtual thread a timer, and a wake-up of the timer thread.
+            return timeoutNanos == Long.MAX_VALUE ? copy.get() : copy.get(getRemainingNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException failure) {
             throw LockstepException.from(failure);
         } catch (TimeoutException _) {

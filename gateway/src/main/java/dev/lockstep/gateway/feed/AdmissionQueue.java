@@ -9,21 +9,23 @@ import java.util.function.BiConsumer;
 
 /**
  * Admits subscribers in groups that share one strict timestamp, so that they also share their snapshots. A lone
- * subscriber is admitted at once; the busier the snapshot reads, the larger the groups. Confined to the live thread.
+ * subscriber is admitted at once; a burst is collected until it pauses and earlier reads have drained. Confined to the live thread.
  */
 final class AdmissionQueue {
-    private static final long MIN_GROUP_SPACING_MILLIS = 100;
-    private static final long MAX_GROUP_SPACING_MILLIS = 2000;
-    /** Fewer recent subscribers than this are not worth delaying. */
-    private static final int MIN_SPACED_COUNT = 8;
+    private static final long QUIET_MILLIS = 100;
+    private static final long MAX_GATHER_MILLIS = 1000;
+    private static final long MAX_DRAIN_WAIT_MILLIS = 10_000;
+    /** Fewer subscribers in quick succession than this are not a burst. */
+    private static final int MIN_BURST_COUNT = 4;
 
     private final FeedContext context;
     private final Admission admission;
     private final SnapshotPages pages;
     private final BiConsumer<Subscriber, List<FeedEvent.ViewError>> admittedHandler;
     private final List<Subscriber> waiting = new ArrayList<>();
-    private long groupStartMillis;
-    private int recentCount;
+    private long firstArrivalMillis;
+    private long lastArrivalMillis;
+    private int burstCount;
 
     /** Passes each admitted subscriber, with the errors of its views at its cursor, to admittedHandler. */
     AdmissionQueue(
@@ -40,6 +42,10 @@ final class AdmissionQueue {
         if (subscriber.request.afterTimestamp() != null) {
             admitGroup(List.of(subscriber));
         } else {
+            long nowMillis = context.getMonotonicMillis();
+            burstCount = nowMillis - lastArrivalMillis < QUIET_MILLIS ? Math.min(MIN_BURST_COUNT, burstCount + 1) : 1;
+            firstArrivalMillis = waiting.isEmpty() ? nowMillis : firstArrivalMillis;
+            lastArrivalMillis = nowMillis;
             waiting.add(subscriber);
             startGroup();
         }
@@ -47,13 +53,12 @@ final class AdmissionQueue {
 
     /** Admits the waiting subscribers if they are due. Call it regularly. */
     void startGroup() {
-        long elapsedMillis = context.getMonotonicMillis() - groupStartMillis;
-        recentCount = elapsedMillis >= MIN_GROUP_SPACING_MILLIS ? 0 : recentCount;
-        boolean isDeferred =
-                recentCount >= MIN_SPACED_COUNT || (pages.isSaturated() && elapsedMillis < MAX_GROUP_SPACING_MILLIS);
-        if (!waiting.isEmpty() && !isDeferred) {
-            groupStartMillis = context.getMonotonicMillis();
-            recentCount += waiting.size() > 1 ? MIN_SPACED_COUNT : 1;
+        long nowMillis = context.getMonotonicMillis();
+        long waitMillis = nowMillis - firstArrivalMillis;
+        boolean isGathering = burstCount >= MIN_BURST_COUNT
+                && nowMillis - lastArrivalMillis < QUIET_MILLIS
+                && waitMillis < MAX_GATHER_MILLIS;
+        if (!waiting.isEmpty() && !isGathering && (!pages.isSaturated() || waitMillis >= MAX_DRAIN_WAIT_MILLIS)) {
             admitGroup(List.copyOf(waiting));
             waiting.clear();
         }
@@ -82,7 +87,7 @@ final class AdmissionQueue {
             }
         }
         if (group.size() > 1) {
-            pages.prefetchSharedViews(
+            pages.prefetchFirstPages(
                     group.stream().filter(subscriber -> !subscriber.isClosed()).toList(), snapshot.timestamp());
         }
         for (int index = 0; index < group.size(); index++) {

@@ -101,7 +101,8 @@ final class BufferSet {
 
     private Topic getTopic(FeedView view) {
         return routersByViewId
-                .computeIfAbsent(view.id(), (int _) -> new ViewRouter(pool, consolidator))
+                .computeIfAbsent(
+                        view.id(), (int _) -> new ViewRouter(view.columns().size(), pool, consolidator))
                 .getOrCreateTopic(view);
     }
 

@@ -29,12 +29,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and encodes the pages of snapshots. Only a few reads run at once, so that snapshots cannot crowd out live work
- * on the workers. Subscribers with the same view, filter, format and timestamp share each page through a bounded cache,
+ * Reads and encodes the pages of snapshots. A bounded number of reads run at once.
+ * Subscribers with the same view, filter, format and timestamp share each page through a bounded cache,
  * and a view that is requested with several filters is read once, whole, unless it is large. Confined to the live thread.
  */
 final class SnapshotPages {
-    private static final int MAX_CONCURRENT_READS = 8;
+    /** A page waits for the end of a step, so latency alone would limit fewer reads; workers bound their share. */
+    private static final int MAX_CONCURRENT_READS = 48;
+
     private static final long MAX_CACHED_BYTES = 32 << 20;
     private static final long MAX_WHOLE_VIEW_BYTES = 4 << 20;
     private static final long ENTRY_OVERHEAD_BYTES = 1024;
@@ -66,23 +68,31 @@ final class SnapshotPages {
         return !queuedReads.isEmpty();
     }
 
-    /** Starts on the first pages of those views that subscribers with one snapshot timestamp filter in several ways. */
-    void prefetchSharedViews(List<Subscriber> subscribers, long timestamp) {
+    /** Starts on the first pages of subscribers with one snapshot timestamp. A read costs more as its timestamp ages. */
+    void prefetchFirstPages(List<Subscriber> subscribers, long timestamp) {
         Map<Integer, Set<Key>> keysByViewId = new TreeMap<>();
         for (Subscriber subscriber : subscribers) {
             for (FeedView view : subscriber.views) {
-                keysByViewId
-                        .computeIfAbsent(view.id(), _ -> new LinkedHashSet<>())
-                        .add(new Key(view, subscriber.format, timestamp, 0));
+                Key key = new Key(view, subscriber.format, timestamp, 0);
+                if (!cachedPages.containsKey(key)
+                        && pagesInProgress.putIfAbsent(key, new CompletableFuture<>()) == null) {
+                    keysByViewId
+                            .computeIfAbsent(view.id(), _ -> new LinkedHashSet<>())
+                            .add(key);
+                }
             }
         }
         keysByViewId.forEach((viewId, keys) -> {
-            keys.removeIf(key -> cachedPages.containsKey(key) || pagesInProgress.containsKey(key));
             if (keys.size() > 1 && !largeViewIds.contains(viewId)) {
-                keys.forEach(key -> pagesInProgress.put(key, new CompletableFuture<>()));
                 readSharedView(List.copyOf(keys));
+            } else {
+                keys.forEach(this::readFirstPage);
             }
         });
+    }
+
+    private void readFirstPage(Key key) {
+        readPage(key, () -> context.source().readSnapshot(key.view(), key.timestamp()));
     }
 
     /** Returns the page, calling reader only if it is neither cached nor in progress. */
@@ -122,7 +132,7 @@ final class SnapshotPages {
                     if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED) {
                         largeViewIds.add(view.id());
                     }
-                    keys.forEach(key -> readPage(key, () -> context.source().readSnapshot(key.view(), timestamp)));
+                    keys.forEach(this::readFirstPage);
                 });
     }
 

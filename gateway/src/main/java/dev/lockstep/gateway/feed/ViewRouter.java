@@ -23,13 +23,15 @@ final class ViewRouter {
     /** Most rows have no subscriber, and a sparse table rejects them in one probe. */
     private static final float INDEX_LOAD_FACTOR = 0.2f;
 
+    private final int columnCount;
     private final ValuePool pool;
     private final Consolidator consolidator;
     private final Map<Optional<Expression>, Topic> topicsByFilter = new HashMap<>();
     private final List<Topic> unkeyedTopics = new ArrayList<>();
     private final Map<Integer, Long2ObjectOpenHashMap<List<Topic>>> indexesByColumn = new TreeMap<>();
 
-    ViewRouter(ValuePool pool, Consolidator consolidator) {
+    ViewRouter(int columnCount, ValuePool pool, Consolidator consolidator) {
+        this.columnCount = columnCount;
         this.pool = pool;
         this.consolidator = consolidator;
     }
@@ -39,7 +41,7 @@ final class ViewRouter {
     }
 
     int getColumnCount() {
-        return topicsByFilter.values().iterator().next().view.columns().size();
+        return columnCount;
     }
 
     /** Returns the topics in no particular order. */
