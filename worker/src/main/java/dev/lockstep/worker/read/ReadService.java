@@ -26,7 +26,8 @@ public final class ReadService {
     private static final long MAX_WAIT_MILLIS = 2_000;
 
     private static final long LOOKUP_EXPIRY_MILLIS = 500;
-    private static final int LOOKUP_EXPIRY_STEP_COUNT = 3;
+    private static final long SCAN_EXPIRY_MILLIS = 3_000;
+    private static final int EXPIRY_STEP_COUNT = 3;
 
     private record ReadKey(int shardIndex, ByteBuffer request) {}
 
@@ -53,31 +54,32 @@ public final class ReadService {
         }
     }
 
-    /**
-     * Reads one key. A lookup costs more the further the shard has moved on, so a backlog of them would never clear: one
-     * that has been passed over for a while is refused instead.
-     */
+    /** Reads one key, ahead of any scans. */
     public CompletableFuture<ReadPage> lookUp(ShardRead read) {
-        long expiryMillis = clock.getMonotonicMillis() + LOOKUP_EXPIRY_MILLIS;
-        long expiryStepCount = stepCount.get() + LOOKUP_EXPIRY_STEP_COUNT;
-        long startTimestamp = Math.max(completedTimestamp, read.timestamp());
-        return submitRead(read, true, shard -> {
-            if (shard.getTimestamp() > startTimestamp
-                    && stepCount.get() > expiryStepCount
-                    && clock.getMonotonicMillis() > expiryMillis) {
-                throw LockstepException.format(
-                        ErrorCode.OVERLOADED, "the lookup waited for over expiryMillis=%d", LOOKUP_EXPIRY_MILLIS);
-            }
-            return readPage(shard, read);
-        });
+        return submitRead(read, true, createTask(read, LOOKUP_EXPIRY_MILLIS));
     }
 
     public CompletableFuture<ReadPage> scan(ShardRead read) {
-        return submitRead(read, false, shard -> readPage(shard, read));
+        return submitRead(read, false, createTask(read, SCAN_EXPIRY_MILLIS));
     }
 
-    private static ReadPage readPage(Shard shard, ShardRead read) {
-        return shard.read(ReadRequest.decode(read.request()));
+    /**
+     * A read costs more the further the shard has moved on, so a backlog of them would never clear. A first page that
+     * has been passed over for {@code expiryMillis} is refused instead, and the client asks again at a new timestamp.
+     */
+    private Function<Shard, ReadPage> createTask(ShardRead read, long expiryMillis) {
+        long deadlineMillis = clock.getMonotonicMillis() + expiryMillis;
+        long deadlineStepCount = stepCount.get() + EXPIRY_STEP_COUNT;
+        return shard -> {
+            ReadRequest request = ReadRequest.decode(read.request());
+            if (request.position() == ReadRequest.START
+                    && shard.getTimestamp() > read.timestamp()
+                    && stepCount.get() > deadlineStepCount
+                    && clock.getMonotonicMillis() > deadlineMillis) {
+                throw LockstepException.format(ErrorCode.OVERLOADED, "the read waited for over expiryMillis=%d", expiryMillis);
+            }
+            return shard.read(request);
+        };
     }
 
     /** A repeated request shares the pending one's answer, so that resending adds no load to a busy shard. */
