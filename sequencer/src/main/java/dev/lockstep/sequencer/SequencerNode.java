@@ -117,6 +117,14 @@ public final class SequencerNode {
         }
     }
 
+    /** Spaces the timestamps further apart during this term, so that a worker that is behind can gain on the others. */
+    public void setLeavingSlack(boolean isLeavingSlack) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.getIssuer().setLeavingSlack(isLeavingSlack);
+        }
+    }
+
     /** Returns the current term's leadership, starting or ending it as Raft requires. */
     private @Nullable Leadership getLeadership() {
         int term = replica == null ? 0 : replica.getLeaderTerm();

@@ -30,6 +30,8 @@ final class Pacer {
     private static final long MIN_CATCH_UP_STEP_MILLIS = 2_000;
     private static final long MAX_CATCH_UP_STEP_MILLIS = 60_000;
     private static final int CATCH_UP_DIVISOR = 16;
+    private static final int SLACK_INTERVAL_FACTOR = 3;
+    private static final long MAX_SLACK_MILLIS = 100;
 
     private final Clock clock;
     private final long intervalMillis;
@@ -38,6 +40,7 @@ final class Pacer {
     private long lastIssueMillis;
     private long stepStartMillis;
     private long stepMillis;
+    private boolean isLeavingSlack;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -66,6 +69,14 @@ final class Pacer {
 
     long getLastIssueMillis() {
         return lastIssueMillis;
+    }
+
+    /**
+     * A worker that is behind repeats the same steps at the same speed, so it gains nothing while they follow each other
+     * without a gap. With slack, steps are larger, which makes them cheaper for each transaction, and have gaps.
+     */
+    void setLeavingSlack(boolean leavesSlack) {
+        isLeavingSlack = leavesSlack;
     }
 
     void recordIssue() {
@@ -103,7 +114,12 @@ final class Pacer {
 
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
     long getDueMillis(boolean hasWork, boolean isCatchingUp) {
-        long dueMillis = lastIssueMillis + Math.max(intervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
+        long minIntervalMillis = isLeavingSlack && !isCatchingUp
+                ? Math.max(
+                        SLACK_INTERVAL_FACTOR * intervalMillis, stepMillis + Math.min(stepMillis / 2, MAX_SLACK_MILLIS))
+                : intervalMillis;
+        long dueMillis =
+                lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
         return switch (backlogBytesByTimestamp.size()) {
             case 0 -> dueMillis;
             case 1 -> Math.max(dueMillis, stepStartMillis + stepMillis * STEP_PERCENT_BEFORE_NEXT / 100);

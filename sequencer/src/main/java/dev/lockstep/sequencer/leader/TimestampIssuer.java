@@ -79,6 +79,10 @@ public final class TimestampIssuer {
         issueWhenDue();
     }
 
+    public void setLeavingSlack(boolean isLeavingSlack) {
+        pacer.setLeavingSlack(isLeavingSlack);
+    }
+
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
         pacer.recordProgress(followers.getCompletedTimestamp());

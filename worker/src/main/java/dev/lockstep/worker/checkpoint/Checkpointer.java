@@ -31,6 +31,9 @@ public final class Checkpointer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
     private static final Duration LOGGED_DURATION = Duration.ofSeconds(1);
 
+    /** After an abandoned attempt all rows are written, and a replica is probably waiting for them. */
+    private static final int RETRY_RATE_FACTOR = 3;
+
     /** What a checkpointer works with: the replica's generation and group, its shards and its history. */
     public record Source(long generation, int groupIndex, List<ShardThread> threads, FeedHistory history) {}
 
@@ -39,6 +42,7 @@ public final class Checkpointer implements AutoCloseable {
     private final CoordinatorClient coordinator;
     private final Source source;
     private final long bytesPerSecond;
+    private long markedTimestamp;
     private long baseTimestamp;
     private List<CheckpointManifest> baseManifests = List.of();
     private long requestedBaseTimestamp;
@@ -61,12 +65,16 @@ public final class Checkpointer implements AutoCloseable {
             this.catalogChangeTimestamp = catalogChangeTimestamp;
         }
 
-        void start() {
+        void start(long attemptBytesPerSecond) {
             int threadCount = source.threads.size();
             for (int index = 0; index < threadCount; index++) {
                 int shardIndex = source.groupIndex * threadCount + index;
                 uploads.add(new ShardUpload(
-                        environment, access, source.threads.get(index), bytesPerSecond / threadCount, manifest -> {
+                        environment,
+                        access,
+                        source.threads.get(index),
+                        attemptBytesPerSecond / threadCount,
+                        manifest -> {
                             shardManifests.put(shardIndex, manifest);
                             saveManifestIfComplete();
                         }));
@@ -180,10 +188,11 @@ public final class Checkpointer implements AutoCloseable {
         source.history.sealChunk();
         if (isWriter) {
             attempt = new Attempt(timestamp, catalogChangeTimestamp);
-            attempt.start();
+            attempt.start(markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR * bytesPerSecond : bytesPerSecond);
         } else {
             source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
         }
+        markedTimestamp = timestamp;
     }
 
     @Override

@@ -23,7 +23,7 @@ public record CoordinatorConfiguration(
         Duration failureTimeout,
         Duration stragglerTimeout) {
     public static final CoordinatorConfiguration DEFAULT = new CoordinatorConfiguration(
-            2, 0, Duration.ofSeconds(15), Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(20));
+            2, 0, Duration.ofSeconds(15), Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(30));
 
     public CoordinatorConfiguration {
         checkArgument(replicaCount >= 1, "replicaCount=%s must be positive", replicaCount);

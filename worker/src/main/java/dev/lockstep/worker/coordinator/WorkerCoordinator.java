@@ -144,6 +144,7 @@ public final class WorkerCoordinator {
             return;
         }
         health.refresh(topology);
+        sequencer.setLeavingSlack(health.hasRecoveringReplica(topology));
         if (isCommitting) {
             return;
         }

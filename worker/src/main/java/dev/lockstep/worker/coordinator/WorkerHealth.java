@@ -30,19 +30,21 @@ final class WorkerHealth {
     /** A replica that trails the frontier by more than this is not merely sampled at a bad moment. */
     private static final long BEHIND_LAG_MILLIS = 3_000;
 
+    private static final long SLACK_LAG_MILLIS = 1_000;
     private static final int NOISE_STEP_COUNT = 4;
 
     private static final int RESPONSIVE_INTERVALS = 5;
     private static final long QUARANTINE_MILLIS = 600_000;
 
-    private record LagSample(long timeMillis, long lagMillis) {}
+    /** A worker was behind by {@code startLagMillis} at {@code startMillis}, and last seen behind at {@code lastMillis}. */
+    private record LagEpisode(long startMillis, long startLagMillis, long lastMillis) {}
 
     private final Clock clock;
     private final CoordinatorConfiguration configuration;
     private final HeartbeatTable heartbeats;
     private final Map<Address, WorkerStatus> responsiveWorkers = new TreeMap<>();
     private final Set<Address> recentWorkers = new HashSet<>();
-    private final Map<Address, LagSample> fallingBehindSince = new HashMap<>();
+    private final Map<Address, LagEpisode> lagEpisodes = new HashMap<>();
     private final Map<Address, Long> quarantineExpiryMillis = new HashMap<>();
     private long observedSinceMillis;
     private long lastRefreshMillis;
@@ -141,6 +143,15 @@ final class WorkerHealth {
                 || topology.drainingWorkers().contains(worker);
     }
 
+    /** Returns whether a responsive replica, other than a known straggler, has a backlog to work off or soon will. */
+    boolean hasRecoveringReplica(Topology topology) {
+        return topology.getLayouts().stream()
+                .anyMatch(layout -> layout.getWorkers().stream()
+                        .anyMatch(worker -> findReplica(layout, worker) != null
+                                && !isStraggler(worker)
+                                && !isWithinLag(layout, worker, SLACK_LAG_MILLIS)));
+    }
+
     boolean isCaughtUp(Layout layout, Address worker) {
         return isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
     }
@@ -181,26 +192,38 @@ final class WorkerHealth {
         lagNoiseMillis = NOISE_STEP_COUNT * stepMillis + Math.min(2 * frontierLagMillis, BEHIND_LAG_MILLIS);
     }
 
-    /** A straggler is behind, and no closer than a timeout earlier; a replica that is catching up gets closer. */
+    /**
+     * A straggler has not stayed caught up since it fell behind, and is not clearly closer than a timeout earlier. That
+     * includes a worker that keeps up only while the sequencers leave slack for it.
+     */
     private void detectStragglers(Layout layout, long nowMillis) {
-
+        long timeoutMillis = configuration.stragglerTimeout().toMillis();
         for (Address worker : layout.getWorkers()) {
             ReplicaStatus replica = findReplica(layout, worker);
-            if (replica == null || replica.phase() != Phase.RUNNING || isKeepingUp(layout, worker)) {
-                fallingBehindSince.remove(worker);
-                if (replica != null && isCaughtUp(layout, worker)) {
-                    quarantineExpiryMillis.remove(worker);
-                }
-                continue;
+            if (replica == null || replica.phase() != Phase.RUNNING) {
+                lagEpisodes.remove(worker);
+            } else if (!isWithinLag(layout, worker, SLACK_LAG_MILLIS)) {
+                recordLag(worker, replica.lagMillis() - frontierLagMillis, nowMillis);
+            } else if (lagEpisodes.containsKey(worker)
+                    && nowMillis - lagEpisodes.get(worker).lastMillis > timeoutMillis / 2) {
+                lagEpisodes.remove(worker);
             }
-            LagSample current = new LagSample(nowMillis, replica.lagMillis() - frontierLagMillis);
-            LagSample since = fallingBehindSince.computeIfAbsent(worker, _ -> current);
-            if (nowMillis - since.timeMillis >= configuration.stragglerTimeout().toMillis()) {
-                fallingBehindSince.put(worker, current);
-                if (current.lagMillis >= since.lagMillis) {
-                    quarantineExpiryMillis.put(worker, nowMillis + QUARANTINE_MILLIS);
-                }
+            if (!lagEpisodes.containsKey(worker) && isCaughtUp(layout, worker)) {
+                quarantineExpiryMillis.remove(worker);
             }
+        }
+    }
+
+    private void recordLag(Address worker, long lagMillis, long nowMillis) {
+        LagEpisode restarted = new LagEpisode(nowMillis, lagMillis, nowMillis);
+        LagEpisode episode = lagEpisodes.getOrDefault(worker, restarted);
+        if (nowMillis - episode.startMillis < configuration.stragglerTimeout().toMillis()) {
+            lagEpisodes.put(worker, new LagEpisode(episode.startMillis, episode.startLagMillis, nowMillis));
+            return;
+        }
+        lagEpisodes.put(worker, restarted);
+        if (lagMillis > episode.startLagMillis - SLACK_LAG_MILLIS) {
+            quarantineExpiryMillis.put(worker, nowMillis + QUARANTINE_MILLIS);
         }
     }
 }

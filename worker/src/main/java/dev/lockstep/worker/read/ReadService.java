@@ -76,7 +76,8 @@ public final class ReadService {
                     && shard.getTimestamp() > read.timestamp()
                     && stepCount.get() > deadlineStepCount
                     && clock.getMonotonicMillis() > deadlineMillis) {
-                throw LockstepException.format(ErrorCode.OVERLOADED, "the read waited for over expiryMillis=%d", expiryMillis);
+                throw LockstepException.format(
+                        ErrorCode.OVERLOADED, "the read waited for over expiryMillis=%d", expiryMillis);
             }
             return shard.read(request);
         };
