@@ -27,6 +27,8 @@ public final class DeltaTable {
 
     private static final int PREFETCHED_GROUP_COUNT = 32;
 
+    private static final long MAX_SMALL_TABLE_BYTES = 64 << 20;
+    private static final int SMALL_TABLE_SLACK_FACTOR = 3;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final String name;
@@ -271,9 +273,13 @@ public final class DeltaTable {
         }
     }
 
-    /** Buckets grow at the same rate, so equal thresholds would make all of them due in one step. */
-    private static int computeRewriteCount(Bucket bucket, int rowCount) {
-        return rowCount + rowCount / 2 + (int) ((rowCount * ((bucket.index * MULTIPLIER) >>> 56)) >>> 8);
+    /**
+     * Buckets grow at the same rate, so equal thresholds would make all of them due in one step. A small table spends memory
+     * on more slack, which makes rewrites rarer.
+     */
+    private int computeRewriteCount(Bucket bucket, int rowCount) {
+        int slack = rowCount / 2 + (int) ((rowCount * ((bucket.index * MULTIPLIER) >>> 56)) >>> 8);
+        return rowCount + slack * (pages.getSizeBytes() < MAX_SMALL_TABLE_BYTES ? SMALL_TABLE_SLACK_FACTOR : 1);
     }
 
     private boolean hasSeveralGroups(long[] words, int count) {

@@ -136,7 +136,7 @@ final class DeltaTableTest {
                 }
                 replica.applyStep(delta);
             }
-            assertThat(replica.getTable().getRowCount()).isLessThan(3_000);
+            assertThat(replica.getTable().getRowCount()).isLessThan(6_000);
             replica.store.dropDeltaTable("rows");
             replica.store.beginStep(replica.store.getTimestamp() + 1);
             replica.pool.sweep();

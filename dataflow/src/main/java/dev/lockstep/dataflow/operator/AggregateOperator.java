@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.operator;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
@@ -12,6 +13,7 @@ import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.memory.Memory;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -66,10 +68,26 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         for (int measure = 0; measure < measureTypes.size(); measure++) {
             long[] sums = rows.getColumn(keyCount + 1 + measure);
             DataType type = measureTypes.get(measure);
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                sums[row] = Measures.finishSum(sums[row], type, pool);
+            if (!areFinished(sums, rows.getRowCount(), type)) {
+                for (int row = 0; row < rows.getRowCount(); row++) {
+                    sums[row] = Measures.finishSum(sums[row], type, pool);
+                }
             }
         }
+    }
+
+    /** An inline fixed-point measure is its own sum if it is in the type's range. */
+    private boolean areFinished(long[] sums, int count, DataType type) {
+        long minimum = 0;
+        long maximum = 0;
+        for (int row = 0; row < count; row++) {
+            minimum = Math.min(minimum, sums[row]);
+            maximum = Math.max(maximum, sums[row]);
+        }
+        return type.isFixedPoint()
+                && Words.isInline(minimum)
+                && Measures.finishSum(minimum, type, pool) == minimum
+                && Measures.finishSum(maximum, type, pool) == maximum;
     }
 
     @Override
@@ -125,6 +143,13 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         for (int column = 0; column < keyCount; column++) {
             duplicateWords(changes.getColumn(column), count, updates[column]);
         }
+        long[] addresses = scratch.allocateColumn();
+        for (int index = 0; index < count; index++) {
+            addresses[index] = table.getAddress(rows[index]);
+        }
+        for (int column = keyCount; column < updates.length; column++) {
+            readWords(addresses, count, column, updates[column]);
+        }
         addCounts(changes.getWeights(), rows, count, updates[keyCount]);
         for (int column = keyCount + 1; column < updates.length; column++) {
             addMeasures(changes.getColumn(column - 1), rows, count, column, updates[column]);
@@ -139,12 +164,18 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         }
     }
 
+    private static void readWords(long[] addresses, int count, int column, long[] pairs) {
+        for (int index = 0; index < count; index++) {
+            long word = Memory.getWord(addresses[index], column);
+            pairs[2 * index] = word;
+            pairs[2 * index + 1] = word;
+        }
+    }
+
     private void addCounts(long[] weights, int[] rows, int count, long[] pairs) {
         for (int index = 0; index < count; index++) {
-            long oldCount = table.get(rows[index], keyCount);
-            pairs[2 * index] = oldCount;
-            pairs[2 * index + 1] = Math.addExact(oldCount, weights[index]);
             if (weights[index] != 0) {
+                pairs[2 * index + 1] = Math.addExact(pairs[2 * index], weights[index]);
                 table.set(rows[index], keyCount, pairs[2 * index + 1]);
             }
         }
@@ -152,11 +183,8 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
 
     private void addMeasures(long[] measures, int[] rows, int count, int column, long[] pairs) {
         for (int index = 0; index < count; index++) {
-            long oldSum = table.get(rows[index], column);
-            long newSum = Measures.add(oldSum, measures[index], pool);
-            pairs[2 * index] = oldSum;
-            pairs[2 * index + 1] = newSum;
-            table.set(rows[index], column, newSum);
+            pairs[2 * index + 1] = Measures.add(pairs[2 * index], measures[index], pool);
+            table.set(rows[index], column, pairs[2 * index + 1]);
         }
     }
 

@@ -16,6 +16,7 @@ import dev.lockstep.plan.physical.Measure;
 import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -39,6 +40,7 @@ public final class CombineOperator extends StreamOperator {
     /** Whether every output column is an input column and no measure is dropped, which could leave a row of zeros. */
     private final boolean isProjection;
 
+    private final BitSet readColumns = new BitSet();
     private boolean isHashed;
     private long summedRowCount;
     private int bypassStepCount;
@@ -57,6 +59,12 @@ public final class CombineOperator extends StreamOperator {
                 expressions.add(value);
             }
         }
+        expressions.forEach(expression -> readColumns.or(Expressions.getReferencedColumns(expression)));
+        for (Measure measure : measures) {
+            if (measure.term() instanceof Measure.InputMeasure(int index)) {
+                readColumns.set(inputValueCount + index);
+            }
+        }
         evaluator = new ColumnEvaluator(expressions, context);
         generated = new GeneratedLoop<>(
                 context, constants -> CombineLoop.compile(combine, expressions, context.getInput(0), constants));
@@ -64,6 +72,11 @@ public final class CombineOperator extends StreamOperator {
                 && measures.size() >= context.getInput(0).measureTypes().size()
                 && expressions.stream().allMatch(Expression.ColumnReference.class::isInstance);
         sums = context.createAccumulator(keyCount, measures.size());
+    }
+
+    @Override
+    public boolean readsColumn(int column) {
+        return readColumns.get(column);
     }
 
     /** Sets whether all of a timestamp's rows are summed before they are emitted. */

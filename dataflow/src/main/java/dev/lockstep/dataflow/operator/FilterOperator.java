@@ -32,8 +32,27 @@ public final class FilterOperator extends StreamOperator {
             count = selectRows(rows, selection);
         }
         if (count > 0) {
-            emit(scratch.selectRows(rows, selection, count));
+            emit(count == rows.getRowCount() ? rows : gatherReadColumns(rows, selection, count));
         }
+    }
+
+    private Batch gatherReadColumns(Batch rows, int[] selection, int count) {
+        long[][] columns = rows.getColumns().clone();
+        for (int column = 0; column < columns.length; column++) {
+            if (isColumnRead(column)) {
+                columns[column] = scratch.gatherWords(columns[column], selection, 0, count);
+            }
+        }
+        return new Batch(columns, scratch.gatherWords(rows.getWeights(), selection, 0, count), count);
+    }
+
+    private boolean isColumnRead(int column) {
+        for (Edge edge : getConsumers()) {
+            if (edge.operator().readsColumn(column)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The general path, which handles errors. */

@@ -87,7 +87,7 @@ public final class Batches {
         return scratch.selectRows(rows, selection, count);
     }
 
-    private static boolean containsError(Batch rows, int[] columnIndexes) {
+    public static boolean containsError(Batch rows, int[] columnIndexes) {
         for (int column : columnIndexes) {
             if (containsError(rows.getColumn(column), rows.getRowCount())) {
                 return true;

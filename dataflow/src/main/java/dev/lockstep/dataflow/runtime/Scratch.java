@@ -84,7 +84,7 @@ public final class Scratch {
         return new Batch(gathered, gatherWords(rows.getWeights(), indexes, from, count), count);
     }
 
-    private long[] gatherWords(long[] words, int[] indexes, int from, int count) {
+    public long[] gatherWords(long[] words, int[] indexes, int from, int count) {
         long[] gathered = allocateColumn();
         for (int index = 0; index < count; index++) {
             gathered[index] = words[indexes[from + index]];

@@ -39,6 +39,11 @@ public abstract class StreamOperator {
     /** Emits the rest of the timestamp's output, once all input has arrived. */
     protected void flush() {}
 
+    /** Returns whether the operator ever reads this column of its input, so that a producer may leave it undefined. */
+    public boolean readsColumn(int column) {
+        return true;
+    }
+
     /** Passes a chunk to every consumer. */
     protected final void emit(Batch rows) {
         for (Edge edge : consumers) {

@@ -58,7 +58,12 @@ final class ViewMapper {
         if (predicate != null) {
             applyPredicate(predicate.evaluate(rows)[0], rows, routes, receiver);
         }
-        scratch.forEachRun(projectRows(rows), routes, routeCount, (run, route) -> publishRows(route, run, receiver));
+        Batch projected = projectRows(rows);
+        if (Batches.containsError(projected, viewColumns)) {
+            scratch.forEachRun(projected, routes, routeCount, (run, route) -> publishRows(route, run, receiver));
+        } else {
+            scratch.forEachRun(projected, routes, routeCount, (run, route) -> receiver.acceptRows(route, run));
+        }
     }
 
     private void applyPredicate(long[] results, Batch rows, int[] routes, Receiver receiver) {

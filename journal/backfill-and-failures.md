@@ -1,0 +1,41 @@
+# Plan changes and exploding views
+
+## Backfill
+
+A new view must be filled from existing state without stalling the others, and both replicas of a shard must switch at the
+same timestamp, even if one of them is restored from a checkpoint halfway.
+
+| Option | Verdict |
+|---|---|
+| Read a pinned snapshot and buffer the live changes | The buffer is unbounded, and a restored replica has no such snapshot. |
+| Let every operator replay its output | Shares the most state, but a join's output has no key to order a scan by, and each operator needs code of its own. |
+| A cursor over base tables and aggregates, with the operators in between duplicated | Chosen. |
+
+A live change passes to the new operators only if its position is below the cursor, so they always hold the result for a
+prefix of the rows. Positions are content hashes, and the range of each step follows from row counts alone. Sources are read
+smallest first, because an exchange rate that arrived last would join with all of its facts in one step.
+
+The cost is that a view over a large existing join duplicates that join until the switch.
+
+The shards agree on the end without stored state: a finished shard tells shard 0 at every step, and shard 0 announces the
+switch in the step in which it hears from all. That takes three stages, fewer than most plans have anyway.
+
+## Failures
+
+A cross join of two large tables must fail its own view, on both replicas at the same timestamp, and must not fail again
+during recovery.
+
+The first idea was to count the rows that a streaming join emits. That count is not deterministic: replicas see different
+chunks, with different rows that cancel later. So a many-to-many join consolidates both inputs first, and its pair count is
+then a function of the log. It can still stop at a different row on each replica. The notice of the failure travels in the
+same payload as the partial output, so no shard publishes anything derived from it.
+
+An operator that only feeds failed views keeps running. Failing it too would free more state, but a new, healthy view that
+shares the operator would inherit the failure.
+
+## Evidence
+
+Random plans of all operators on two replicas, with payloads taken from either, plan changes, restores and rescaling, agree
+with nested-loop evaluation at every timestamp. The test passed on its first run, which was suspicious, and it did miss two
+bugs that other tests found: an ad hoc `count(*)` returned its empty row and the retraction of it, and a combine let
+rows of weight 0 through. Both were outside what it compared: queries, and rows without effect.
