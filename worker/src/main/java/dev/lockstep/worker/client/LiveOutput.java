@@ -29,7 +29,7 @@ final class LiveOutput {
         this.coordinator = coordinator;
         messenger.register(OutputMessage.TYPE, (_, message) -> {
             if (connection != null && connection.streamId == message.streamId()) {
-                connection.collector.acceptPart(message.headGroup(), message.output());
+                connection.collector.acceptMessage(message);
             }
         });
         messenger

@@ -65,7 +65,7 @@ public final class OutputPublisher {
     public void handleChildOutput(OutputMessage message) {
         RelayStream stream = streams.get(message.streamId());
         if (stream != null) {
-            stream.collector.acceptPart(message.headGroup(), message.output());
+            stream.collector.acceptMessage(message);
         }
     }
 
