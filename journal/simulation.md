@@ -20,11 +20,13 @@ failover, all within a few hundred milliseconds. One composite fault that arrang
 |---|---|---|
 | A merged feed cached the empty encoding of an interval whose rows cancelled, and sent it again for the next interval. | Wrong answer | 1 in 1,500 |
 | Exchange messages named no destination group. A worker that had moved to another group counted messages for its old one, finished a round early and dropped parcels. The replicas' checksums differed only some timestamps after publication. | Wrong answer | 2 in 10,000, both with 18 groups |
+| A relay counted output from the children of its worker's former group. One delta was duplicated and another lost. | Wrong answer | 3 in 1,500 multi-hop seeds, none in 17,000 ordinary ones |
 | A strict read that a restore overtook failed with a code that says not to retry. | Needless error | 3 in 160 |
 | A worker took a minute to give up on a deleted checkpoint while a log node was dead. | Slow recovery | 1 in 10,000 |
 | Two ways in which the sequencers never elected a leader; see [sequencer.md](sequencer.md). | Stall | 1 in 2,000 and 1 in 10,000 |
 
-The exchange bug needed a cluster with several hops, which only 1 seed in 100 had. That is now 1 in 50.
+The exchange bug needed a cluster with several hops, which only 1 seed in 100 had. A sweep of only such clusters then
+found the same mistake in the output tree, so that sweep is now a test of its own.
 
 One check was wrong: it required every worker to serve or be a spare at the end, but a former straggler is kept out of the
 groups for 10 minutes by design. It now accepts a straggler that is in no group.

@@ -19,9 +19,19 @@ public record EngineShape(
         int gatewayCount,
         long bufferBytes,
         boolean rescales) {
+    /** Returns a cluster of up to 3 groups, or rarely a multi-hop one, because that costs several times as much. */
     public static EngineShape createRandom(RandomGenerator random) {
-        int replicaCount = random.nextInt(8) == 0 ? 1 : 2;
-        int groupCount = drawGroupCount(random);
+        return random.nextInt(50) == 0
+                ? createMultiHop(random)
+                : createRandom(random, random.nextInt(1, 4), random.nextInt(8) == 0 ? 1 : 2);
+    }
+
+    /** Returns a cluster that exchanges in several hops, and from 13 groups on also relays through trees. */
+    public static EngineShape createMultiHop(RandomGenerator random) {
+        return createRandom(random, random.nextInt(10, 19), random.nextInt(1, 3));
+    }
+
+    private static EngineShape createRandom(RandomGenerator random, int groupCount, int replicaCount) {
         int workerCount = groupCount * replicaCount + random.nextInt(replicaCount);
         return new EngineShape(
                 new SimulatedCluster.Settings(
@@ -42,10 +52,5 @@ public record EngineShape(
                 2,
                 random.nextBoolean() ? 64 << 20 : 1 << random.nextInt(14, 19),
                 random.nextInt(4) == 0);
-    }
-
-    /** Clusters that exchange in several hops and use trees are rare, because a run costs ten times as much. */
-    private static int drawGroupCount(RandomGenerator random) {
-        return random.nextInt(50) == 0 ? random.nextInt(10, 16) : random.nextInt(1, 4);
     }
 }

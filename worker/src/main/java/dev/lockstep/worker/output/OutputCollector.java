@@ -63,15 +63,15 @@ public final class OutputCollector {
     }
 
     /** Ignores a part of another range, which a worker that has moved to this group still gets from its former children. */
-public void acceptMessage(OutputMessage message) {
-for (GroupRange range : remoteRanges) {
-if (range.head() == message.headGroup()) {
-acceptPart(message.headGroup(), message.output());
-}
-}
-}
+    public void acceptMessage(OutputMessage message) {
+        for (GroupRange range : remoteRanges) {
+            if (range.head() == message.headGroup()) {
+                acceptPart(message.headGroup(), message.output());
+            }
+        }
+    }
 
-void acceptPart(int headGroup, CompletedTimestamp part) {
+    void acceptPart(int headGroup, CompletedTimestamp part) {
         compareChecksum(headGroup, part);
         if (hasDiverged || part.timestamp() <= emittedTimestamp) {
             return;
