@@ -48,22 +48,21 @@ public final class ClusterBenchmark {
     }
 
     private RunReport runTraffic(LockstepClient client, LockstepClient feedClient) throws InterruptedException {
-        // A strict read returns once the workers have applied the whole load.
-        ViewProfile.sampleViews(client, workload.getViewsSql());
         observer.reportPhase("warming up");
-        TrafficDriver traffic = new TrafficDriver(client, clock, failures);
-        long warmUpEndNanos = clock.getNanos() + options.warmUp().toNanos();
-        traffic.start(workload, options);
-        lookups.start(client, workload, options.lookupRate(), clock);
-        // Traffic fills some views, so their sizes are sampled while it runs.
-        clock.sleepUntil(clock.getNanos() + options.warmUp().toNanos() / 3);
+        TrafficDriver traffic = new TrafficDriver(client, workload, options, clock, failures);
+        // Traffic fills some views, so their sizes are sampled after the first part of the warm-up.
+        traffic.start();
+        Thread.sleep(options.warmUp().dividedBy(3));
+        traffic.stop();
         List<ViewProfile> views = ViewProfile.sampleViews(client, workload.getViewsSql());
+        observer.reportPhase("connecting the subscribers");
         SubscriberPool pool =
                 new SubscriberPool(feedClient, workload, views, options.subscriberCount(), clock, failures);
         figures.put("subscribers", pool.getSubscriberCount());
         figures.put("connect_seconds", toSeconds(pool.connectAll()));
-        clock.sleepUntil(
-                Math.max(warmUpEndNanos, clock.getNanos() + options.warmUp().toNanos() / 3));
+        traffic.start();
+        lookups.start(client, workload, options.lookupRate(), clock);
+        Thread.sleep(options.warmUp().multipliedBy(2).dividedBy(3));
 
         long startNanos = clock.getNanos();
         measure(traffic, pool, startNanos);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one run against a cluster.
  *
  * @param rate transactions per second from all producers
- * @param warmUp traffic before the measurement, during which the subscribers connect
+ * @param warmUp traffic before the measurement; it pauses after a third, while the subscribers connect
  * @param settlementChangeCount the size of the large transaction that is sent every 10 s, or 0 for none
  * @param isLoaded whether the cluster already holds the schema, views and initial data
  * @param outage when, during the measurement, all subscribers disconnect; null for never

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends open-loop traffic: every transaction has a scheduled time that does not depend on the cluster's speed, and
@@ -27,34 +28,39 @@ final class TrafficDriver {
     private final LockstepClient client;
     private final RunClock clock;
     private final Failures failures;
+    private final double rate;
+    private final List<TransactionGenerator> generators = new ArrayList<>();
+    private final @Nullable TransactionGenerator settlementGenerator;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean isStopped;
 
-    TrafficDriver(LockstepClient client, RunClock clock, Failures failures) {
+    TrafficDriver(LockstepClient client, Workload workload, RunOptions options, RunClock clock, Failures failures) {
         this.client = client;
         this.clock = clock;
         this.failures = failures;
-    }
-
-    void start(Workload workload, RunOptions options) {
-        int count = options.rate() > 0 ? Math.min(options.producerCount(), workload.getMaxProducerCount()) : 0;
-        List<TransactionGenerator> generators = new ArrayList<>();
+        rate = options.rate();
+        int count = rate > 0 ? Math.min(options.producerCount(), workload.getMaxProducerCount()) : 0;
         for (int index = 0; index < count; index++) {
-            generators.add(workload.createTrafficGenerator(client::getTable, index, count, options.rate()));
+            generators.add(workload.createTrafficGenerator(client::getTable, index, count, rate));
         }
-        for (int index = 0; index < count; index++) {
-            TransactionGenerator generator = generators.get(index);
-            long startNanos = clock.getNanos() + TICK_NANOS * index / count;
-            double spacingNanos = NANOS_PER_SECOND * count / options.rate();
-            startProducer(producer -> new Sender(producer, startNanos, spacingNanos).sendAll(generator));
-        }
-        TransactionGenerator settlements = options.settlementChangeCount() > 0 && count > 0
+        settlementGenerator = options.settlementChangeCount() > 0 && count > 0
                 ? workload.createSettlementGenerator(client::getTable, options.settlementChangeCount())
                 : null;
-        if (settlements != null) {
-            startProducer(producer -> sendSettlements(producer, settlements));
+    }
+
+    /** Starts a new schedule, which continues the workload where {@link #stop} left it. */
+    void start() {
+        isStopped = false;
+        for (int index = 0; index < generators.size(); index++) {
+            TransactionGenerator generator = generators.get(index);
+            long startNanos = clock.getNanos() + TICK_NANOS * index / generators.size();
+            double spacingNanos = NANOS_PER_SECOND * generators.size() / rate;
+            startProducer(producer -> new Sender(producer, startNanos, spacingNanos).sendAll(generator));
+        }
+        if (settlementGenerator != null) {
+            startProducer(producer -> sendSettlements(producer, settlementGenerator));
         }
     }
 
