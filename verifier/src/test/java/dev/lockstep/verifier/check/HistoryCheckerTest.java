@@ -1,0 +1,329 @@
+package dev.lockstep.verifier.check;
+
+import static dev.lockstep.verifier.history.Promise.ATOMIC_DURABLE_COMMITS;
+import static dev.lockstep.verifier.history.Promise.COMMIT_ORDER;
+import static dev.lockstep.verifier.history.Promise.CONSISTENT_READS;
+import static dev.lockstep.verifier.history.Promise.CORRECT_RESULTS;
+import static dev.lockstep.verifier.history.Promise.EXACTLY_ONCE_FEEDS;
+import static dev.lockstep.verifier.history.Promise.EXACTLY_ONCE_INPUT;
+import static dev.lockstep.verifier.history.Promise.MISSED_UPDATES;
+import static dev.lockstep.verifier.history.Promise.READ_TIMESTAMPS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import dev.lockstep.testing.PostgresServer;
+import dev.lockstep.verifier.history.Acknowledgments;
+import dev.lockstep.verifier.history.FeedEvent;
+import dev.lockstep.verifier.history.FeedState;
+import dev.lockstep.verifier.history.Findings;
+import dev.lockstep.verifier.history.History;
+import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.Position;
+import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.history.SqlWrite;
+import dev.lockstep.verifier.history.Timing;
+import dev.lockstep.verifier.model.Change;
+import dev.lockstep.verifier.model.Digest;
+import dev.lockstep.verifier.model.OrderWitness;
+import dev.lockstep.verifier.model.Row;
+import dev.lockstep.verifier.model.Schema;
+import dev.lockstep.verifier.model.Selection;
+import dev.lockstep.verifier.model.ZSet;
+import dev.lockstep.verifier.oracle.PostgresOracle;
+import dev.lockstep.verifier.protocol.RequestException;
+import dev.lockstep.verifier.protocol.SubmitReply;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test alters a valid history in one way, and expects the matching violation. */
+final class HistoryCheckerTest {
+    private static final String SCRIPT = """
+            CREATE TABLE jars (id integer PRIMARY KEY, amount numeric(10,2) NOT NULL);
+            CREATE MATERIALIZED VIEW invariant_total AS SELECT sum(amount) AS total FROM jars HAVING sum(amount) <> 0;
+            """;
+    private static final String JARS = Schema.getMirrorName("jars");
+    private static final String WITNESS = Schema.getMirrorName(OrderWitness.TABLE_NAME);
+    private static final ImmutableList<Change> TRANSFER = ImmutableList.of(createAdd("1", "-5"), createAdd("2", "5"));
+
+    private final Findings findings = new Findings(_ -> {});
+    private final History history = new History(findings);
+    private final Map<String, ZSet> published = new HashMap<>();
+    private HistoryChecker checker;
+    private Selection jars;
+
+    @BeforeEach
+    void loadInitialRows() throws SQLException, InterruptedException {
+        try (PostgresOracle oracle =
+                new PostgresOracle(PostgresServer.getShared().getJdbcUrl("postgres"), SCRIPT)) {
+            checker = new HistoryChecker(oracle.getSchema(), history, new Timing(), findings);
+            jars = Selection.selectAll(oracle.getSchema().getMirror("jars"));
+        }
+        acknowledgeTransaction(10, 0, List.of(OrderWitness.INITIAL_ROW, createInsert("1"), createInsert("2")));
+        publishTables(10, "0", "0", "0,0,0,");
+    }
+
+    @Test
+    void acceptsValidHistory() throws InterruptedException {
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(20, "-5", "5", "0,0,0,");
+        recordRead(10, 20, Optional.of(createRows("1,-5", "2,5").getDigest()));
+        history.recordObservation(new Observation.Succession("feed", 10, 20));
+
+        assertViolations();
+        assertThat(findings.getCounts()).containsEntry("transactions", 2L).containsEntry("view_contents_compared", 1L);
+    }
+
+    @Test
+    void detectsPartialTransaction() throws InterruptedException {
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(20, "-5", "0", "0,0,0,");
+        publishTables(30, "-5", "5", "0,0,0,");
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void detectsLostTransaction() throws InterruptedException {
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(20, "0", "0", "0,0,0,");
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void detectsTransactionThatIsNeverPublished() {
+        acknowledgeTransaction(20, 0, TRANSFER);
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void detectsTransactionAppliedTwice() throws InterruptedException {
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(20, "-10", "10", "0,0,0,");
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void waitsForUnresolvedSubmission() throws InterruptedException {
+        Acknowledgments batch = submitTransaction(TRANSFER);
+        publishTables(20, "-5", "5", "0,0,0,");
+        assertViolations();
+        assertThat(checker.getCheckedTimestamp()).isEqualTo(10);
+
+        batch.recordReply(0, false, createReply(20, 0));
+        assertViolations();
+        assertThat(checker.getCheckedTimestamp()).isEqualTo(20);
+    }
+
+    @Test
+    void detectsCommitBeforeEarlierAcknowledgment() throws InterruptedException {
+        acknowledgeTransaction(20, 1, TRANSFER);
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(20, "-10", "10", "0,0,0,");
+        assertViolations(COMMIT_ORDER);
+    }
+
+    @Test
+    void detectsCommitIntoPublishedTimestamp() {
+        acknowledgeTransaction(10, 1, List.of());
+        assertViolations(COMMIT_ORDER);
+    }
+
+    @Test
+    void detectsRetryWithAnotherPosition() throws InterruptedException {
+        acknowledgeTransaction(20, 0, TRANSFER).recordReply(0, false, createReply(30, 0));
+        publishTables(20, "-5", "5", "0,0,0,");
+        assertViolations(EXACTLY_ONCE_INPUT);
+    }
+
+    @Test
+    void detectsRefusalOfValidTransaction() {
+        submitTransaction(TRANSFER)
+                .recordReply(
+                        0,
+                        false,
+                        new SubmitReply(List.of(), Optional.of(new RequestException("sequence_gap", "", false))));
+        assertViolations(EXACTLY_ONCE_INPUT);
+    }
+
+    @Test
+    void detectsAcceptedMalformedTransaction() throws InterruptedException {
+        submitTransaction(List.of()).recordReply(0, true, createReply(20, 0));
+        publishTables(20, "0", "0", "0,0,0,");
+        assertViolations(EXACTLY_ONCE_INPUT);
+    }
+
+    @Test
+    void detectsUnreportedMissedUpdate() throws InterruptedException {
+        acknowledgeTransaction(20, 0, List.of(createAdd("3", "1")));
+        publishTables(20, "0", "0", "0,0,0,");
+        assertViolations(MISSED_UPDATES);
+    }
+
+    @Test
+    void detectsRowInInvariantView() throws InterruptedException {
+        publishRows(20, Map.of("invariant_total", createRows("5")));
+        assertViolations(CORRECT_RESULTS);
+    }
+
+    @Test
+    void detectsAcknowledgedTimestampMissingFromFeed() throws InterruptedException {
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(30, "-5", "5", "0,0,0,");
+        assertViolations(EXACTLY_ONCE_FEEDS);
+    }
+
+    @Test
+    void detectsSkippedTimestampInAnotherFeed() throws InterruptedException {
+        publishRows(20, Map.of());
+        publishRows(30, Map.of());
+        history.recordObservation(new Observation.Succession("feed", 10, 30));
+        assertViolations(EXACTLY_ONCE_FEEDS);
+    }
+
+    @Test
+    void detectsRepeatedDelta() {
+        FeedEvent event = createEvent(10, Map.of(JARS, List.of()));
+        FeedState.createEmpty(List.of(jars)).applyEvent(event, "feed", findings).applyEvent(event, "feed", findings);
+        assertViolations(EXACTLY_ONCE_FEEDS);
+    }
+
+    @Test
+    void detectsUnconsolidatedDelta() {
+        Row row = Row.create(List.of("1", "0"));
+        FeedEvent event = createEvent(
+                20, Map.of(JARS, List.of(new FeedEvent.WeightedRow(row, -1), new FeedEvent.WeightedRow(row, 1))));
+        new FeedState(10, true, Map.of(jars, Digest.EMPTY)).applyEvent(event, "feed", findings);
+        assertViolations(EXACTLY_ONCE_FEEDS);
+    }
+
+    @Test
+    void detectsReadThatDisagreesWithFeed() {
+        recordRead(10, 10, Optional.of(createRows("1,-5", "2,0").getDigest()));
+        assertViolations(CONSISTENT_READS);
+    }
+
+    @Test
+    void detectsStaleRead() {
+        recordRead(20, 10, Optional.of(createRows("1,0", "2,0").getDigest()));
+        assertViolations(READ_TIMESTAMPS);
+    }
+
+    @Test
+    void detectsErrorOfHealthyView() {
+        history.recordObservation(new Observation.Failure("read", 10, 10, List.of(jars), "division_by_zero"));
+        assertViolations(CONSISTENT_READS);
+    }
+
+    @Test
+    void replaysSqlTransactionWithUnknownOutcomeAtItsWitnessedPosition() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.UNKNOWN, 0, List.of(createInsert("1")));
+        acknowledgeTransaction(20, 0, TRANSFER);
+        acknowledgeTransaction(20, 2, TRANSFER);
+        publishTables(20, "-5", "10", "0,0,1,;7@2");
+        assertViolations();
+    }
+
+    @Test
+    void detectsAppliedSqlTransactionThatWasAborted() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.ABORTED, 0, List.of());
+        publishTables(20, "0", "0", "0,0,1,;7@1");
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void detectsSqlTransactionAtAnotherTimestamp() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.COMMITTED, 30, TRANSFER);
+        publishTables(20, "-5", "5", "0,0,1,;7@1");
+        assertViolations(COMMIT_ORDER);
+    }
+
+    @Test
+    void detectsLostSqlTransaction() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.COMMITTED, 20, TRANSFER);
+        publishRows(20, Map.of());
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    private void assertViolations(Promise... expected) {
+        while (checker.checkNextTimestamp()) {
+            assertThat(checker.getCheckedTimestamp()).isPositive();
+        }
+        checker.finishHistory();
+        assertThat(findings.getViolations())
+                .extracting(Findings.Violation::promise)
+                .hasSameElementsAs(List.of(expected));
+    }
+
+    private Acknowledgments submitTransaction(List<Change> changes) {
+        return new Acknowledgments("producer", 1, List.of(changes), Position.START, history, findings);
+    }
+
+    private Acknowledgments acknowledgeTransaction(long timestamp, int index, List<Change> changes) {
+        Acknowledgments batch = submitTransaction(changes);
+        batch.recordReply(0, false, createReply(timestamp, index));
+        return batch;
+    }
+
+    private void recordSqlWrite(SqlWrite.Outcome outcome, long timestamp, List<Change> changes) {
+        History.Submission submission = history.beginSubmission();
+        history.recordSqlWrite(submission, new SqlWrite(7, changes, outcome, submission.readTimestamp(), timestamp));
+        history.endSubmission(submission);
+    }
+
+    private void recordRead(long lowerTimestamp, long timestamp, Optional<Digest> digest) {
+        history.recordObservation(new Observation.Contents("read", lowerTimestamp, timestamp, Map.of(jars, digest)));
+    }
+
+    private void publishTables(long timestamp, String firstAmount, String secondAmount, String witnessRow)
+            throws InterruptedException {
+        publishRows(
+                timestamp,
+                Map.of(JARS, createRows("1," + firstAmount, "2," + secondAmount), WITNESS, createRows(witnessRow)));
+    }
+
+    /** Sends the reference feed the delta that leads to {@code contents}. */
+    private void publishRows(long timestamp, Map<String, ZSet> contents) throws InterruptedException {
+        Map<String, List<FeedEvent.WeightedRow>> changes = new HashMap<>();
+        contents.forEach((name, rows) -> {
+            ZSet delta = rows.copy();
+            published.getOrDefault(name, new ZSet()).getWeights().forEach((row, weight) -> delta.add(row, -weight));
+            changes.put(
+                    name,
+                    delta.getWeights().entrySet().stream()
+                            .map(entry -> new FeedEvent.WeightedRow(entry.getKey(), entry.getValue()))
+                            .toList());
+        });
+        published.putAll(contents);
+        history.recordReferenceEvent(createEvent(timestamp, changes));
+    }
+
+    private static FeedEvent createEvent(long timestamp, Map<String, List<FeedEvent.WeightedRow>> changes) {
+        return new FeedEvent(timestamp, true, changes, Set.of());
+    }
+
+    private static SubmitReply createReply(long timestamp, int index) {
+        return new SubmitReply(List.of(new Position(timestamp, index)), Optional.empty());
+    }
+
+    private static ZSet createRows(String... lines) {
+        ZSet rows = new ZSet();
+        Arrays.stream(lines)
+                .forEach(line -> rows.add(Row.create(Splitter.on(',').splitToList(line)), 1));
+        return rows;
+    }
+
+    private static Change createInsert(String id) {
+        return Change.createInsert("jars", Map.of("id", id, "amount", "0.00"));
+    }
+
+    private static Change createAdd(String id, String amount) {
+        return Change.createUpdate("jars", Map.of("id", id), Map.of(), Map.of("amount", amount));
+    }
+}
