@@ -104,6 +104,7 @@ public final class StatusReport {
             fields.put("replica_group", worker.replicaGroup());
             fields.put("health", formatConstant(worker.state()));
             fields.put("lag_ms", worker.lagMillis());
+            fields.put("readable_window_ms", worker.readableWindowMillis());
             fields.put("state_bytes", worker.stateBytes());
             if (worker.address().equals(status.frontierHolder())) {
                 clusterFields.put("frontier_holder", fields.get("id"));

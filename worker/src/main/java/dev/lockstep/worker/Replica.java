@@ -2,6 +2,7 @@ package dev.lockstep.worker;
 
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
@@ -136,6 +137,7 @@ final class Replica {
                 phase,
                 completedTimestamp,
                 records.getLagMillis(completedTimestamp),
+                Math.min(completedTimestamp - startTimestamp, StateStore.HISTORY_MILLIS),
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
                 checkpointer.isWriting(),

@@ -1,8 +1,8 @@
 package dev.lockstep.worker.coordinator;
 
-import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
+import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
@@ -59,9 +59,7 @@ final class Rescaler {
             abortedCheckpointTimestamp = topology.checkpoint().timestamp();
             return topology.withLayouts(serving, null, null);
         }
-        return canTakeOver(serving, pending, topology.checkpoint())
-                ? topology.withLayouts(pending, null, serving)
-                : topology;
+        return canTakeOver(serving, pending) ? topology.withLayouts(pending, null, serving) : topology;
     }
 
     /** Grows if enough workers are idle, and shrinks if a draining worker has no successor. */
@@ -107,7 +105,7 @@ final class Rescaler {
     }
 
     /** One group whose replicas all wait at a catalog change is enough to stop the serving layout there. */
-    private boolean canTakeOver(Layout serving, Layout pending, Checkpoint checkpoint) {
+    private boolean canTakeOver(Layout serving, Layout pending) {
         Predicate<Address> isFenced = worker -> {
             WorkerStatus status = health.findWorker(worker);
             return status != null
@@ -116,9 +114,7 @@ final class Rescaler {
         };
         return serving.groups().stream().anyMatch(group -> group.stream().allMatch(isFenced))
                 && pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker))
-                && health.getReplicas(pending)
-                        .allMatch(replica ->
-                                replica.completedTimestamp() - checkpoint.timestamp() >= StateStore.HISTORY_MILLIS);
+                && health.getReplicas(pending).allMatch(ReplicaStatus::hasFullReadableWindow);
     }
 
     private long getObservedMillis(Layout layout) {

@@ -49,6 +49,7 @@ final class StatusBuilder {
                 groupIndex < 0 ? null : groupIndex,
                 replica == null ? 0 : replica.completedTimestamp(),
                 replica == null || replica.lagMillis() == Long.MAX_VALUE ? 0 : replica.lagMillis(),
+                replica == null ? 0 : replica.readableWindowMillis(),
                 worker == null ? 0 : worker.stateBytes());
     }
 

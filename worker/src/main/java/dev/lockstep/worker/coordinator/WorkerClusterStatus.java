@@ -19,13 +19,14 @@ public record WorkerClusterStatus(
         long checkpointTimestamp,
         @Nullable Address frontierHolder,
         List<Worker> workers) {
-    /** One worker; the timestamp and the lag are 0 unless it is computing in the serving layout. */
+    /** One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout. */
     public record Worker(
             Address address,
             State state,
             @Nullable Integer replicaGroup,
             long completedTimestamp,
             long lagMillis,
+            long readableWindowMillis,
             long stateBytes) {}
 
     /** What a worker is doing. */
