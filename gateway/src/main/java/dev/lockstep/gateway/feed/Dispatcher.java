@@ -16,6 +16,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the live subscribers, and brings the others up to them. Subscribers that are behind are collected into
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Groups that are seconds behind never wait for those that are minutes behind. Confined to the live thread.
  */
 final class Dispatcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
     private static final int HISTORY_PAGE_BYTES = 8 << 20;
     private static final int MAX_INLINE_TIMESTAMP_COUNT = 3;
     /** A reconnection storm is collected until it pauses, so that it shares one pass over history. */
@@ -139,12 +142,16 @@ final class Dispatcher {
         private final FanOut fanOut;
         private final Executor executor;
         private final Runnable finishHandler;
+        private final long startPosition;
+        private final long startMillis = context.getMonotonicMillis();
+        private long historyBytes;
         private @Nullable CompletableFuture<List<CompletedTimestamp>> prefetchedPage;
 
         CatchUp(FanOut fanOut, Executor executor, Runnable finishHandler) {
             this.fanOut = fanOut;
             this.executor = executor;
             this.finishHandler = finishHandler;
+            this.startPosition = fanOut.getPosition();
         }
 
         void runInBackground(Runnable task) {
@@ -160,10 +167,22 @@ final class Dispatcher {
             } else if (fanOut.getPosition() < live.getPosition()) {
                 applyMissingTimestamps();
             } else if (recentHistory.isLive(fanOut.getViewIds())) {
+                logCompletion();
                 live.absorb(fanOut);
                 finishHandler.run();
             } else {
                 idleGroups.add(this);
+            }
+        }
+
+        private void logCompletion() {
+            if (historyBytes > HISTORY_PAGE_BYTES) {
+                LOGGER.info(
+                        "Caught up subscriberCount={} over historyMillis={}: sizeBytes={}, durationMillis={}",
+                        fanOut.getSubscribers().size(),
+                        fanOut.getPosition() - startPosition,
+                        historyBytes,
+                        context.getMonotonicMillis() - startMillis);
             }
         }
 
@@ -197,6 +216,9 @@ final class Dispatcher {
             if (published.getLast().timestamp() < live.getPosition() - RecentHistory.WINDOW_MILLIS) {
                 prefetchedPage = readPage(published.getLast().timestamp());
             }
+            historyBytes += published.stream()
+                    .mapToLong(CompletedTimestamp::getSizeBytes)
+                    .sum();
             runInBackground(() -> applyTimestamps(published));
         }
 

@@ -81,6 +81,7 @@ public final class QueryRunner {
 
     private Batch evaluatePlan(LogicalPlan plan) {
         QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, snapshot.timestamp());
+        HeapGuard heapGuard = new HeapGuard();
         try (var executor = new QueryExecutor(queryPlan.plan(), snapshot.timestamp(), pool, ResourceLimits.DEFAULT)) {
             for (int index = 0; index < queryPlan.scans().size(); index++) {
                 ScanRequest request = queryPlan.scans().get(index);
@@ -89,6 +90,7 @@ public final class QueryRunner {
                 for (Batch rows; rowCount < request.rowLimit() && (rows = scan.fetchBatch()) != null; ) {
                     rowCount += rows.getRowCount();
                     executor.addInput(index, rows);
+                    heapGuard.checkHeap();
                 }
             }
             return executor.finish();
