@@ -27,6 +27,7 @@ public final class Scenario {
         FaultInjector injector = new FaultInjector(workload.getCluster());
         try (SimulatedCluster cluster = workload.getCluster()) {
             waitUntil(simulation, Invariant.RECOVERY, "the first progress", workload.expectProgress());
+            workload.prepareFaults();
             for (int episode = 0; episode < EPISODE_COUNT; episode++) {
                 injector.runEpisode(EPISODE_DURATION);
                 waitForRecovery(workload, cluster);

@@ -10,6 +10,9 @@ public interface Workload {
     /** Returns a condition that holds once every client has made progress after this call. */
     BooleanSupplier expectProgress();
 
+    /** Brings a healthy cluster into the state in which the first faults strike. */
+    default void prepareFaults() {}
+
     /** Stops the clients on a healthy cluster, and runs the checks that need the complete history. */
     void checkHistory();
 }

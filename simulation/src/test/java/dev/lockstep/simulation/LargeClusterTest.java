@@ -59,7 +59,7 @@ class LargeClusterTest {
                 1,
                 gatewayCount,
                 1 << 20,
-                false);
+                EngineShape.Resizing.NONE);
     }
 
     private long measureLongestStallMillis(EngineWorkload workload) {

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * The size and the settings of a simulated cluster with all roles.
  *
  * @param bufferBytes the workers' exchange and history buffers; small ones force restores and history uploads
- * @param rescales whether an operator adds and drains workers and log nodes during the run
+ * @param resizing how an operator adds and drains nodes during the run
  */
 public record EngineShape(
         SimulatedCluster.Settings settings,
@@ -18,7 +18,18 @@ public record EngineShape(
         int threadCount,
         int gatewayCount,
         long bufferBytes,
-        boolean rescales) {
+        Resizing resizing) {
+    /** A change of the group count takes over a minute without DDL, so only a scenario that waits for it completes one. */
+    public enum Resizing {
+        NONE,
+        AT_RANDOM_MOMENTS,
+        SWITCHING_LAYOUTS_AT_FIRST_FAULTS
+    }
+
+    public EngineShape withResizing(Resizing newResizing) {
+        return new EngineShape(settings, coordinator, workerCount, threadCount, gatewayCount, bufferBytes, newResizing);
+    }
+
     /** Returns a cluster of up to 3 groups, or rarely a multi-hop one, because that costs several times as much. */
     public static EngineShape createRandom(RandomGenerator random) {
         return random.nextInt(50) == 0
@@ -51,6 +62,6 @@ public record EngineShape(
                 random.nextInt(4) == 0 ? 2 : 1,
                 2,
                 random.nextBoolean() ? 64 << 20 : 1 << random.nextInt(14, 19),
-                random.nextInt(4) == 0);
+                random.nextInt(4) == 0 ? Resizing.AT_RANDOM_MOMENTS : Resizing.NONE);
     }
 }

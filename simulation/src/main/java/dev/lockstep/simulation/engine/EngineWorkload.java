@@ -20,16 +20,15 @@ import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.WorkerNode;
 import dev.lockstep.worker.client.WorkerClient;
-import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.coordinator.WorkerCoordinator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** The real sequencers, log nodes, workers and gateway cores, with producers, readers, subscribers and DDL. */
 public final class EngineWorkload implements Workload {
@@ -39,7 +38,8 @@ public final class EngineWorkload implements Workload {
     private final BankOracle oracle;
     private final Map<Address, Gateway> gateways = new HashMap<>();
     private final List<BankClient> clients;
-    private @Nullable WorkerClusterStatus workerStatus;
+    private final SchemaChanger schemaChanger;
+    private final ClusterOperator operator;
 
     public EngineWorkload(Simulation simulation, EnvironmentDecorator decorator) {
         this(simulation, decorator, EngineShape.createRandom(simulation.getRandom()));
@@ -56,7 +56,7 @@ public final class EngineWorkload implements Workload {
                 (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
         cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
         cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
-        simulation.addNode(new Address("observer", 0), this::startObserver);
+        this.operator = startObserver();
         this.clients = List.of(
                 new BankProducer(simulation, oracle, this::pickGateway, "first"),
                 new BankProducer(simulation, oracle, this::pickGateway, "second"),
@@ -66,7 +66,8 @@ public final class EngineWorkload implements Workload {
                 createSubscriber(300),
                 createSubscriber(300));
         clients.forEach(BankClient::start);
-        new SchemaChanger(simulation, this::pickGateway).start();
+        this.schemaChanger = new SchemaChanger(simulation, this::pickGateway);
+        schemaChanger.start();
     }
 
     @Override
@@ -88,6 +89,19 @@ public final class EngineWorkload implements Workload {
     }
 
     @Override
+    public void prepareFaults() {
+        switch (shape.resizing()) {
+            case NONE -> {}
+            case AT_RANDOM_MOMENTS -> operator.scheduleOperations();
+            case SWITCHING_LAYOUTS_AT_FIRST_FAULTS -> {
+                schemaChanger.setSuspended(true);
+                operator.approachLayoutSwitch(shape.coordinator().replicaCount());
+                schemaChanger.setSuspended(false);
+            }
+        }
+    }
+
+    @Override
     public void checkHistory() {
         long lastTimestamp = oracle.getSeenTimestamp(Duration.ZERO);
         Scenario.waitUntil(
@@ -96,12 +110,12 @@ public final class EngineWorkload implements Workload {
                 simulation,
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
-                () -> workerStatus != null && workerStatus.checkpointTimestamp() >= lastTimestamp);
+                () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
         Scenario.waitUntil(simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersSettled);
     }
 
     private boolean areWorkersSettled() {
-        WorkerClusterStatus status = requireNonNull(workerStatus);
+        WorkerClusterStatus status = operator.getWorkerStatus();
         return status.isServing()
                 && status.pendingGroupCount() == null
                 && cluster.getNodes(NodeRole.WORKER).stream()
@@ -137,23 +151,17 @@ public final class EngineWorkload implements Workload {
                         messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
     }
 
-    private void startObserver(Environment environment) {
-        Messenger messenger = new Messenger(environment);
+    /** Starts the oracle and the operator on a machine outside the cluster. */
+    private ClusterOperator startObserver() {
+        List<Environment> started = new ArrayList<>();
+        simulation.addNode(new Address("observer", 0), started::add);
+        Messenger messenger = new Messenger(started.getFirst());
         List<Address> seeds = cluster.getNodes(NodeRole.SEQUENCER).stream()
                 .map(SimulatedNode::getAddress)
                 .toList();
         SequencerClient sequencers = new SequencerClient(messenger, seeds);
-        CoordinatorClient coordinator = new CoordinatorClient(messenger, sequencers);
-        oracle.followLog(environment, sequencers);
-        environment
-                .getScheduler()
-                .scheduleRepeating(
-                        Duration.ofMillis(500),
-                        () -> environment.whenComplete(
-                                coordinator.getClusterStatus(), status -> workerStatus = status, _ -> {}));
-        if (shape.rescales()) {
-            ClusterOperator.scheduleOperations(cluster, sequencers, coordinator);
-        }
+        oracle.followLog(messenger.getEnvironment(), sequencers);
+        return new ClusterOperator(cluster, messenger, sequencers);
     }
 
     /** The gateway may be dead, paused or cut off; a client finds that out as it would on a real network. */

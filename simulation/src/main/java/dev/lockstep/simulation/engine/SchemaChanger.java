@@ -18,17 +18,22 @@ import java.util.stream.Stream;
 final class SchemaChanger {
     private final Simulation simulation;
     private final Supplier<Gateway> gateways;
+    private boolean isSuspended;
 
     SchemaChanger(Simulation simulation, Supplier<Gateway> gateways) {
         this.simulation = simulation;
         this.gateways = gateways;
     }
 
+    void setSuspended(boolean suspended) {
+        isSuspended = suspended;
+    }
+
     void start() {
         Gateway gateway = gateways.get();
         Catalog catalog = gateway.getCachedCatalog();
         boolean hasSchema = catalog.findRelation(BankRelation.TOTAL.getSqlName()) != null;
-        if (catalog.getVersion() > 0) {
+        if (catalog.getVersion() > 0 && !isSuspended) {
             Catalog next = applyStatements(
                     catalog,
                     hasSchema
