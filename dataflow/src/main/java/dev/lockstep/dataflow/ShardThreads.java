@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Runs a task once per shard, always on the same thread for one shard; the caller's thread serves shard 0. A thread spins
  * briefly before it parks, because waking a parked thread takes longer than most stages.
  */
-@SuppressWarnings("ThreadPriorityCheck") // Yielding leaves the core to other threads while the machine is busy.
 final class ShardThreads implements AutoCloseable {
-    private static final long MAX_POLL_NANOS = 20_000_000;
+    private static final int MAX_SPIN_COUNT = 50_000;
 
     private final Phaser phaser;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -61,9 +60,8 @@ final class ShardThreads implements AutoCloseable {
     /** Returns false once closed. */
     private boolean awaitAllThreads() {
         int phase = phaser.arrive();
-        long deadlineNanos = System.nanoTime() + MAX_POLL_NANOS;
-        while (phase >= 0 && phaser.getPhase() == phase && System.nanoTime() < deadlineNanos) {
-            Thread.yield();
+        for (int spin = 0; spin < MAX_SPIN_COUNT && phase >= 0 && phaser.getPhase() == phase; spin++) {
+            Thread.onSpinWait();
         }
         return phaser.awaitAdvance(phase) >= 0;
     }
