@@ -36,5 +36,7 @@ p99 went from 26 ms to 27-30 ms.
   blobs kept each just long enough to be promoted, and the collector had no reason to clean up. The cache is now 8 MB.
 - A read of a deleted blob takes 10 s to fail while a dead node is in the view. A restoring worker counted failures and not
   time, and so needed a minute to give up on a deleted checkpoint.
+- On 200 machines, 14 of 15 log nodes ran out of their 1 GB heap while gateways caught up from history. Each peer's send queue
+  was bounded, but not their sum, nor the reads at the disk. Reads now share 48 MB in each lane, wait briefly for it, and are then refused.
 - Sequencers started on empty directories form a new cluster, whose garbage fence would have deleted the old cluster's blobs
   after 10 minutes. A log node now records its cluster and refuses another.

@@ -16,6 +16,7 @@ final class BlobRead {
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final Cancellable timer;
     private int pendingCount;
+    private @Nullable LockstepException refusal;
 
     BlobRead(LogPeers peers, BlobSlice slice) {
         this.peers = peers;
@@ -39,12 +40,21 @@ final class BlobRead {
                     LogProtocol.getReadType(peers.getLane()),
                     slice,
                     response -> handleResponse(response.data()),
-                    _ -> handleResponse(null));
+                    this::handleFailure);
         } else if (pendingCount == 0) {
             timer.cancel();
-            result.completeExceptionally(new LockstepException(
-                    ErrorCode.UNAVAILABLE, "no reachable log node has blob=%s".formatted(slice.blob())));
+            result.completeExceptionally(
+                    refusal != null
+                            ? refusal
+                            : new LockstepException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "no reachable log node has blob=%s".formatted(slice.blob())));
         }
+    }
+
+    private void handleFailure(Throwable failure) {
+        refusal = failure instanceof LockstepException known ? known : refusal;
+        handleResponse(null);
     }
 
     private void handleResponse(byte @Nullable [] data) {

@@ -90,6 +90,14 @@ final class BlobStore {
         return segments.stream().mapToLong(Segment::getSizeBytes).sum();
     }
 
+    /** Returns an upper bound on the size of {@code slice}, or 0 if its blob is not stored. */
+    int getSliceBytes(BlobSlice slice) {
+        Segment segment = segmentsByBlob.get(slice.blob());
+        return segment == null
+                ? 0
+                : Math.min(slice.length(), segment.getLocation(slice.blob()).sizeBytes());
+    }
+
     /** Completes once {@code blob} is durable. Idempotent. */
     CompletableFuture<Void> writeBlob(BlobId blob, byte[] data, Lane lane) {
         if (containsBlob(blob)) {

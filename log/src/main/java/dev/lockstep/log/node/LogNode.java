@@ -13,6 +13,7 @@ import dev.lockstep.log.LogProtocol.InventoryRequest;
 import dev.lockstep.log.LogProtocol.InventoryResponse;
 import dev.lockstep.log.LogProtocol.ReadResponse;
 import dev.lockstep.log.LogProtocol.WriteRequest;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
@@ -24,7 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +60,13 @@ public final class LogNode {
         this.store = new BlobStore(environment, damagedBlobs::add);
         this.loaded = store.loadSegments();
         for (Lane lane : Lane.values()) {
-            serve(LogProtocol.getWriteType(lane), request -> writeBlob(request, lane));
-            serve(LogProtocol.getReadType(lane), this::readSlice);
+            ReadThrottle throttle = new ReadThrottle(environment, lane);
+            serve(LogProtocol.getWriteType(lane), (_, request) -> writeBlob(request, lane));
+            serve(
+                    LogProtocol.getReadType(lane),
+                    (source, slice) -> throttle.runRead(source, store.getSliceBytes(slice), () -> readSlice(slice)));
         }
-        serve(LogProtocol.INVENTORY, request -> completedFuture(takeInventory(request)));
+        serve(LogProtocol.INVENTORY, (_, request) -> completedFuture(takeInventory(request)));
         environment.getMetrics().gauge("lockstep.log.blobs", store, BlobStore::getBlobCount);
         environment.whenComplete(loaded, _ -> startMaintenance(), environment::halt);
     }
@@ -98,8 +102,8 @@ public final class LogNode {
         return loaded.isDone() && isDraining() && store.getBlobCount() == 0;
     }
 
-    private <Q, R> void serve(RpcType<Q, R> type, Function<Q, CompletableFuture<R>> handler) {
-        messenger.register(type, (_, request) -> loaded.thenCompose(_ -> handler.apply(request)));
+    private <Q, R> void serve(RpcType<Q, R> type, BiFunction<Address, Q, CompletableFuture<R>> handler) {
+        messenger.register(type, (source, request) -> loaded.thenCompose(_ -> handler.apply(source, request)));
     }
 
     private CompletableFuture<Empty> writeBlob(WriteRequest request, Lane lane) {

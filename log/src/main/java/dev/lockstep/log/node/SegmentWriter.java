@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends one lane's blobs with group commit: those that arrive during an fsync share the next one. */
 final class SegmentWriter {
     private static final long MAX_SEGMENT_BYTES = 64 << 20;
-    private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private record Append(
             BlobId blob, byte[] data, BiConsumer<Segment, Location> onDurable, CompletableFuture<Void> result) {}

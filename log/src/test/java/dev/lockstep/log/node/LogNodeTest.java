@@ -12,6 +12,7 @@ import dev.lockstep.log.LogMember;
 import dev.lockstep.log.LogView;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.Network;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
@@ -37,10 +38,12 @@ class LogNodeTest {
     private final Simulation simulation = new Simulation(1);
     private final Random random = new Random(1);
     private final List<LogClient> clients = new ArrayList<>();
+    private final List<Network> networks = new ArrayList<>();
     private final LogNode[] nodes = new LogNode[3];
     private final List<SimulatedNode> machines = IntStream.range(0, 3)
             .mapToObj(index -> simulation.addNode(new Address("log", index), environment -> {
                 Messenger messenger = new Messenger(environment);
+                networks.add(environment.getNetwork());
                 nodes[index] = new LogNode(messenger, createClient(messenger));
             }))
             .toList();
@@ -107,6 +110,22 @@ class LogNodeTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
         assertThat(waitFor(client.read(waitFor(client.write(new byte[] {7}, Lane.BULK)), Lane.BULK)))
                 .containsExactly(7);
+    }
+
+    @Test
+    void boundsItsResponsesToAClientThatDoesNotReadThem() {
+        BlobId blob = writeBlobs(1, 1 << 20).getFirst();
+        SimulatedNode clientMachine = simulation.getNodes().getLast();
+        List<CompletableFuture<byte[]>> reads =
+                Stream.generate(() -> client.read(blob, Lane.BULK)).limit(30).toList();
+
+        clientMachine.pause();
+        simulation.runFor(Duration.ofMillis(500));
+        assertThat(networks)
+                .allMatch(network -> network.getQueuedBytes(clientMachine.getAddress(), Lane.BULK) < 10 << 20);
+        clientMachine.resume();
+
+        reads.forEach(read -> assertThat(waitFor(read)).hasSize(1 << 20));
     }
 
     @Test
