@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Follows a few views, whole or filtered, merged or not. Each step is one connection, on any gateway and interface,
- * that resumes from the cursor, from an old cursor, or starts a new subscription.
+ * that resumes from the cursor, from an old cursor, or starts a new subscription. Some stop reading for a while.
  */
 public final class Subscriber implements Actor {
     private static final Duration MAX_CONNECTION_DURATION = Duration.ofSeconds(4);
@@ -82,9 +82,14 @@ public final class Subscriber implements Actor {
         String source = "a %s feed on %s with cursor=%d and minIntervalMillis=%d"
                 .formatted(transport, gateway, request.cursor(), minIntervalMillis);
         long lowerTimestamp = initialState.hasSnapshot() ? 0 : context.history().getKnownTimestamp();
-        long endNanos = System.nanoTime() + random.nextLong(MAX_CONNECTION_DURATION.toNanos());
+        
         try (Feed feed = openFeed(gateway, transport, request)) {
-            FeedState current = initialState;
+            if (random.nextInt(20) == 0) {
+context.findings().incrementCount("feed_consumer_pauses");
+Thread.sleep(MAX_CONNECTION_DURATION);
+}
+long endNanos = System.nanoTime() + random.nextLong(MAX_CONNECTION_DURATION.toNanos());
+FeedState current = initialState;
             do {
                 current = recordEvent(source, lowerTimestamp, current, feed.readEvent());
                 listener.accept(current);

@@ -10,7 +10,9 @@ public enum Fault {
     EMPTY_DISK,
     /** Restarts a node of each role with an earlier copy of its directory. */
     OLD_DISK,
-    /** Kills both replicas of a group and empties their directories. */
+    /** Restarts a node of each role after inverting some bytes of its files. */
+CORRUPT_DISK,
+/** Kills both replicas of a group and empties their directories. */
     GROUP_LOSS,
     /** Two simultaneous faults, of which at most one destroys data of the same role. */
     DOUBLE,
@@ -26,6 +28,6 @@ public enum Fault {
     FULL_RESTART;
 
     boolean isPerRole() {
-        return this == KILL || this == PAUSE || this == EMPTY_DISK || this == OLD_DISK;
+        return this == KILL || this == PAUSE || this == EMPTY_DISK || this == OLD_DISK || this == CORRUPT_DISK;
     }
 }

@@ -71,7 +71,7 @@ public final class FaultInjector {
         context.findings().logMessage("fault " + step.fault());
         context.timing().recordOutage(System.nanoTime());
         switch (step.fault()) {
-            case KILL, PAUSE, EMPTY_DISK, OLD_DISK ->
+            case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK ->
                 nodeFaults.injectFault(step.fault(), List.of(pickNode(step.role())));
             case GROUP_LOSS -> nodeFaults.injectFault(Fault.EMPTY_DISK, pickReplicaGroup());
             case DOUBLE -> injectDoubleFault();
@@ -200,8 +200,11 @@ public final class FaultInjector {
         isResizing = false;
     }
 
-    private void restartEachNode() throws IOException, InterruptedException, TimeoutException {
-        for (Node node : status.getNodes()) {
+    /** Follows the operations manual, under which clients notice nothing. */
+private void restartEachNode() throws IOException, InterruptedException, TimeoutException {
+for (Node node : status.getNodes()) {
+Predicate<Node> isPeer = other -> other.getReplicaGroup() == node.getReplicaGroup() && !other.getId().equals(node.getId());
+waitForStatus(next -> next.getNodes().stream().filter(isPeer).allMatch(Node::hasFullReadWindow), recoveryTimeout, "the peer of " + node + " could answer AS OF");
             LocalCluster.killNodes(List.of(node));
             cluster.startNodes();
             waitUntilHealthy();

@@ -5,15 +5,17 @@ import com.google.common.base.Ascii;
 import java.nio.file.Path;
 
 /** One entry of {@code lockstep cluster status --json}. */
-public record Node(JsonNode fields) {
-    public enum Role {
+record Node(JsonNode fields) {
+    private static final long AS_OF_WINDOW_MILLIS = 60_000;
+
+enum Role {
         SEQUENCER,
         LOG,
         WORKER,
         GATEWAY
     }
 
-    public String getId() {
+    String getId() {
         return fields.path("id").asText();
     }
 
@@ -61,7 +63,12 @@ public record Node(JsonNode fields) {
                         });
     }
 
-    private String getHealth() {
+    /** Returns false for a worker that has restarted too recently to answer AS OF for the last minute. */
+boolean hasFullReadWindow() {
+return getReplicaGroup() < 0 || fields.path("readable_window_ms").asLong() >= AS_OF_WINDOW_MILLIS;
+}
+
+private String getHealth() {
         return fields.path("health").asText();
     }
 

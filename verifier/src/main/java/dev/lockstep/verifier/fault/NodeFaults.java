@@ -1,5 +1,6 @@
 package dev.lockstep.verifier.fault;
 
+import java.io.RandomAccessFile;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.verifier.history.Findings;
@@ -47,8 +48,10 @@ final class NodeFaults {
             for (Node node : selectNodes(faults, fault -> fault == Fault.EMPTY_DISK || fault == Fault.OLD_DISK)) {
                 replaceDirectory(node);
             }
-            Thread.sleep(
-                    pausedNodes.isEmpty()
+            for (Node node : selectNodes(faults, Fault.CORRUPT_DISK::equals)) {
+corruptFiles(node);
+}
+Thread.sleep(pausedNodes.isEmpty()
                             ? random.nextInt(MAX_DOWNTIME_MILLIS)
                             : random.nextInt(MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
         } finally {
@@ -87,7 +90,30 @@ final class NodeFaults {
         }
     }
 
-    private static Path getCopyPath(Node node) {
+    private void corruptFiles(Node node) throws IOException {
+if (!Files.exists(node.getDataDirectory())) {
+return;
+}
+try (Stream<Path> paths = Files.walk(node.getDataDirectory())) {
+for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+if (Files.size(path) > 0 && random.nextBoolean()) {
+invertByte(path, random.nextLong(Files.size(path)));
+}
+}
+}
+}
+
+private void invertByte(Path path, long offset) throws IOException {
+findings.logMessage("inverting offset=%d of %s".formatted(offset, path.getFileName()));
+try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+file.seek(offset);
+int value = file.read();
+file.seek(offset);
+file.write(~value);
+}
+}
+
+private static Path getCopyPath(Node node) {
         return node.getDataDirectory().resolveSibling(node.getId() + ".old");
     }
 
