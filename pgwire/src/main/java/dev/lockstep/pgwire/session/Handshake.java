@@ -1,5 +1,7 @@
 package dev.lockstep.pgwire.session;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.pgwire.wire.ClientChannel;
@@ -77,7 +79,10 @@ final class Handshake {
         if (!initialResponse.readString().equals(MECHANISM)) {
             throw FrontendMessage.createViolation("the authentication mechanism must be " + MECHANISM);
         }
-        CatalogUser user = catalog.join().findUser(userName);
+        if (catalog.join().getVersion() == 0) {
+throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway has not loaded the catalog yet");
+}
+CatalogUser user = catalog.join().findUser(userName);
         ScramExchange exchange = new ScramExchange(userName, user == null ? null : user.verifier());
         String clientFirst = new String(initialResponse.readValue().orElse(new byte[0]), UTF_8);
         writeAuthentication(SASL_CONTINUE, exchange.createServerFirst(clientFirst));
