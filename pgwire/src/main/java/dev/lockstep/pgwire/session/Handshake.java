@@ -1,9 +1,9 @@
 package dev.lockstep.pgwire.session;
 
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.pgwire.wire.ClientChannel;
 import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
@@ -80,9 +80,9 @@ final class Handshake {
             throw FrontendMessage.createViolation("the authentication mechanism must be " + MECHANISM);
         }
         if (catalog.join().getVersion() == 0) {
-throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway has not loaded the catalog yet");
-}
-CatalogUser user = catalog.join().findUser(userName);
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway has not loaded the catalog yet");
+        }
+        CatalogUser user = catalog.join().findUser(userName);
         ScramExchange exchange = new ScramExchange(userName, user == null ? null : user.verifier());
         String clientFirst = new String(initialResponse.readValue().orElse(new byte[0]), UTF_8);
         writeAuthentication(SASL_CONTINUE, exchange.createServerFirst(clientFirst));

@@ -82,14 +82,14 @@ public final class Subscriber implements Actor {
         String source = "a %s feed on %s with cursor=%d and minIntervalMillis=%d"
                 .formatted(transport, gateway, request.cursor(), minIntervalMillis);
         long lowerTimestamp = initialState.hasSnapshot() ? 0 : context.history().getKnownTimestamp();
-        
+
         try (Feed feed = openFeed(gateway, transport, request)) {
             if (random.nextInt(20) == 0) {
-context.findings().incrementCount("feed_consumer_pauses");
-Thread.sleep(MAX_CONNECTION_DURATION);
-}
-long endNanos = System.nanoTime() + random.nextLong(MAX_CONNECTION_DURATION.toNanos());
-FeedState current = initialState;
+                context.findings().incrementCount("feed_consumer_pauses");
+                Thread.sleep(MAX_CONNECTION_DURATION);
+            }
+            long endNanos = System.nanoTime() + random.nextLong(MAX_CONNECTION_DURATION.toNanos());
+            FeedState current = initialState;
             do {
                 current = recordEvent(source, lowerTimestamp, current, feed.readEvent());
                 listener.accept(current);

@@ -11,8 +11,8 @@ public enum Fault {
     /** Restarts a node of each role with an earlier copy of its directory. */
     OLD_DISK,
     /** Restarts a node of each role after inverting some bytes of its files. */
-CORRUPT_DISK,
-/** Kills both replicas of a group and empties their directories. */
+    CORRUPT_DISK,
+    /** Kills both replicas of a group and empties their directories. */
     GROUP_LOSS,
     /** Two simultaneous faults, of which at most one destroys data of the same role. */
     DOUBLE,

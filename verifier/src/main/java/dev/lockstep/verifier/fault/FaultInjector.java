@@ -201,10 +201,14 @@ public final class FaultInjector {
     }
 
     /** Follows the operations manual, under which clients notice nothing. */
-private void restartEachNode() throws IOException, InterruptedException, TimeoutException {
-for (Node node : status.getNodes()) {
-Predicate<Node> isPeer = other -> other.getReplicaGroup() == node.getReplicaGroup() && !other.getId().equals(node.getId());
-waitForStatus(next -> next.getNodes().stream().filter(isPeer).allMatch(Node::hasFullReadWindow), recoveryTimeout, "the peer of " + node + " could answer AS OF");
+    private void restartEachNode() throws IOException, InterruptedException, TimeoutException {
+        for (Node node : status.getNodes()) {
+            Predicate<Node> isPeer = other -> other.getReplicaGroup() == node.getReplicaGroup()
+                    && !other.getId().equals(node.getId());
+            waitForStatus(
+                    next -> next.getNodes().stream().filter(isPeer).allMatch(Node::hasFullReadWindow),
+                    recoveryTimeout,
+                    "the peer of " + node + " could answer AS OF");
             LocalCluster.killNodes(List.of(node));
             cluster.startNodes();
             waitUntilHealthy();

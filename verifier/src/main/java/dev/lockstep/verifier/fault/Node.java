@@ -8,7 +8,7 @@ import java.nio.file.Path;
 record Node(JsonNode fields) {
     private static final long AS_OF_WINDOW_MILLIS = 60_000;
 
-enum Role {
+    enum Role {
         SEQUENCER,
         LOG,
         WORKER,
@@ -64,11 +64,11 @@ enum Role {
     }
 
     /** Returns false for a worker that has restarted too recently to answer AS OF for the last minute. */
-boolean hasFullReadWindow() {
-return getReplicaGroup() < 0 || fields.path("readable_window_ms").asLong() >= AS_OF_WINDOW_MILLIS;
-}
+    boolean hasFullReadWindow() {
+        return getReplicaGroup() < 0 || fields.path("readable_window_ms").asLong() >= AS_OF_WINDOW_MILLIS;
+    }
 
-private String getHealth() {
+    private String getHealth() {
         return fields.path("health").asText();
     }
 

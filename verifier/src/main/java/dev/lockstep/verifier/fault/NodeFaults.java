@@ -1,10 +1,10 @@
 package dev.lockstep.verifier.fault;
 
-import java.io.RandomAccessFile;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.verifier.history.Findings;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The faults of single nodes, applied to several at once. */
 final class NodeFaults {
@@ -49,9 +50,10 @@ final class NodeFaults {
                 replaceDirectory(node);
             }
             for (Node node : selectNodes(faults, Fault.CORRUPT_DISK::equals)) {
-corruptFiles(node);
-}
-Thread.sleep(pausedNodes.isEmpty()
+                corruptFiles(node);
+            }
+            Thread.sleep(
+                    pausedNodes.isEmpty()
                             ? random.nextInt(MAX_DOWNTIME_MILLIS)
                             : random.nextInt(MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
         } finally {
@@ -91,29 +93,29 @@ Thread.sleep(pausedNodes.isEmpty()
     }
 
     private void corruptFiles(Node node) throws IOException {
-if (!Files.exists(node.getDataDirectory())) {
-return;
-}
-try (Stream<Path> paths = Files.walk(node.getDataDirectory())) {
-for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
-if (Files.size(path) > 0 && random.nextBoolean()) {
-invertByte(path, random.nextLong(Files.size(path)));
-}
-}
-}
-}
+        if (!Files.exists(node.getDataDirectory())) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(node.getDataDirectory())) {
+            for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+                if (Files.size(path) > 0 && random.nextBoolean()) {
+                    invertByte(path, random.nextLong(Files.size(path)));
+                }
+            }
+        }
+    }
 
-private void invertByte(Path path, long offset) throws IOException {
-findings.logMessage("inverting offset=%d of %s".formatted(offset, path.getFileName()));
-try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-file.seek(offset);
-int value = file.read();
-file.seek(offset);
-file.write(~value);
-}
-}
+    private void invertByte(Path path, long offset) throws IOException {
+        findings.logMessage("inverting offset=%d of %s".formatted(offset, path.getFileName()));
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(~value);
+        }
+    }
 
-private static Path getCopyPath(Node node) {
+    private static Path getCopyPath(Node node) {
         return node.getDataDirectory().resolveSibling(node.getId() + ".old");
     }
 
