@@ -30,3 +30,11 @@ cluster, for no gain in restore time, so the limit is now 256.
 
 With a Java heap that was still growing, the same slices took 8 ms at p99: the time went into first touches of the heap's
 huge pages, not into the checkpoint.
+
+Sizing each index before the load, and not searching for keys while every key is new, took the restore of
+`StateBenchmark 40000000 2` from 7.9 to 3.7 s. For the treasury workload at scale 1, on 6 or 7 shards, restores took 24
+and 34 s before and 18 to 24 s after, while other changes also landed. A tenth of the worker's CPU time was the prefault
+threads alone: on these machines fresh memory arrives at about 250 MB/s a thread.
+
+Starting a checkpoint is not free. On a shard with a quarter of scale 1, on a busy machine, the first two starts took 34 and 51 ms and
+later ones 7 ms, and the next two steps took about twice their usual 7 ms, because the hot rows are all copied at once.
