@@ -23,6 +23,7 @@ failover, all within a few hundred milliseconds. One composite fault that arrang
 | A relay counted output from the children of its worker's former group. One delta was duplicated and another lost. | Wrong answer | 3 in 1,500 multi-hop seeds, none in 17,000 ordinary ones |
 | A strict read that a restore overtook failed with a code that says not to retry. | Needless error | 3 in 160 |
 | A worker took a minute to give up on a deleted checkpoint while a log node was dead. | Slow recovery | 1 in 10,000 |
+| A group without a live worker could not borrow one from a group that also listed a dead worker. | Stall | 1 in 3,000 multi-hop seeds |
 | Two ways in which the sequencers never elected a leader; see [sequencer.md](sequencer.md). | Stall | 1 in 2,000 and 1 in 10,000 |
 
 The exchange bug needed a cluster with several hops, which only 1 seed in 100 had. A sweep of only such clusters then

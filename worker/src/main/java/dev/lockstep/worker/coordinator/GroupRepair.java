@@ -85,8 +85,11 @@ final class GroupRepair {
     /** The two groups swap workers, so that the dead one rejoins the donor if it comes back. */
     private void borrowReplica(List<Address> group) {
         for (List<Address> donor : groups) {
-            if (donor.size() > 1 && donor.stream().allMatch(worker -> health.findWorker(worker) != null)) {
-                donor.set(donor.size() - 1, group.set(0, donor.getLast()));
+            List<Address> responsive = donor.stream()
+                    .filter(worker -> health.findWorker(worker) != null)
+                    .toList();
+            if (responsive.size() > 1) {
+                donor.set(donor.indexOf(responsive.getLast()), group.set(0, responsive.getLast()));
                 return;
             }
         }
