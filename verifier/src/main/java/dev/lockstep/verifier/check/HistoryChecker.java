@@ -75,7 +75,10 @@ public final class HistoryChecker {
             reference.applyEvent(event);
             replayTransactions(event.timestamp());
             checkTables(event.timestamp());
-            checkMissedUpdates(event);
+            // The snapshot holds the missed updates from before the run.
+            if (checkedTimestamp != 0) {
+                checkMissedUpdates(event);
+            }
             checkedTimestamp = event.timestamp();
             findings.incrementCount("timestamps");
         }
@@ -165,15 +168,17 @@ public final class HistoryChecker {
     }
 
     private void checkMissedUpdates(FeedEvent event) {
-        long reportedCount = schema.getViews(View.Kind.MISSED_UPDATES).stream()
-                .flatMap(view -> event.getChanges(view.name()).stream())
-                .mapToLong(change -> Math.max(0, change.weight()))
-                .sum();
-        if (reportedCount != missedUpdateCount) {
+        List<FeedEvent.WeightedRow> changes = event.getChanges(
+                schema.getViews(View.Kind.MISSED_UPDATES).getFirst().name());
+        long reportedCount =
+                changes.stream().mapToLong(FeedEvent.WeightedRow::weight).sum();
+        String timestamp = Long.toString(event.timestamp());
+        if (reportedCount != missedUpdateCount
+                || !changes.stream().allMatch(change -> change.row().getValue(0).equals(timestamp))) {
             findings.addViolation(
                     Promise.MISSED_UPDATES,
-                    "timestamp=%d reports %d missed updates, expected %d"
-                            .formatted(event.timestamp(), reportedCount, missedUpdateCount));
+                    "timestamp=%s reports missedUpdates=%s, expected count=%d"
+                            .formatted(timestamp, changes, missedUpdateCount));
         }
         findings.addCount("missed_updates", missedUpdateCount);
         missedUpdateCount = 0;

@@ -36,16 +36,10 @@ public final class Timing {
     private OptionalLong lastOutageNanos = OptionalLong.empty();
 
     public synchronized void recordReceipt(long timestamp, long nanos) {
-        Map.Entry<Long, Long> last = receiptNanosByTimestamp.lastEntry();
-        if (last != null && timestamp <= last.getKey()) {
+        if (receiptNanosByTimestamp.ceilingKey(timestamp) != null) {
             return;
         }
-        long stallNanos = last == null ? 0 : nanos - last.getValue();
-        total.maxStallNanos = Math.max(total.maxStallNanos, stallNanos);
-        interval.maxStallNanos = Math.max(interval.maxStallNanos, stallNanos);
-        if (stallNanos > OUTAGE_NANOS) {
-            recordOutage(nanos);
-        }
+        recordStall(nanos);
         receiptNanosByTimestamp.put(timestamp, nanos);
         if (receiptNanosByTimestamp.size() > RETAINED_TIMESTAMP_COUNT) {
             receiptNanosByTimestamp.pollFirstEntry();
@@ -91,8 +85,20 @@ public final class Timing {
 
     /** Summarizes the time since the previous call. */
     public synchronized Summary takeInterval() {
+        recordStall(System.nanoTime());
         Summary summary = interval.summarize();
         interval = new Period();
         return summary;
+    }
+
+    private void recordStall(long nanos) {
+        long stallNanos = receiptNanosByTimestamp.isEmpty()
+                ? 0
+                : nanos - receiptNanosByTimestamp.lastEntry().getValue();
+        total.maxStallNanos = Math.max(total.maxStallNanos, stallNanos);
+        interval.maxStallNanos = Math.max(interval.maxStallNanos, stallNanos);
+        if (stallNanos > OUTAGE_NANOS) {
+            recordOutage(nanos);
+        }
     }
 }
