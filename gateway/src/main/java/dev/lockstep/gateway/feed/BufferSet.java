@@ -1,7 +1,6 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -11,13 +10,14 @@ import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 
 /** The {@link DeltaBuffer}s of one {@link FanOut}, with the routers that fill them and the pool of their values. */
 final class BufferSet {
-    private static final long MIN_SWEEP_BYTES = 1 << 20;
+    private static final long MIN_SWEEP_BYTES = 4 << 20;
     private static final int MAX_RETAINED_CAPACITY = 1 << 18;
 
     private final ValuePool pool = new ValuePool();
@@ -80,18 +80,25 @@ final class BufferSet {
         }
     }
 
-    /** Decodes each delta that has a subscriber, once, and adds its rows to the buffers. */
-    void appendDeltas(CompletedTimestamp completed) {
-        for (ViewDelta delta : completed.deltas()) {
-            ViewRouter router = routersByViewId.get(delta.viewId());
-            if (router != null) {
-                Batch rows = getScratch(router.getColumnCount());
-                deltaCodec.decode(new ByteReader(delta.bytes()), rows, pool);
-                router.routeRows(completed.timestamp(), rows);
+    /**
+     * Decodes each delta that has a subscriber, once, and adds its rows to the buffers. It goes view by view, so that
+     * a view's index and buffers stay in the processor's cache across shards and timestamps.
+     */
+    void appendDeltas(List<CompletedTimestamp> timestamps) {
+        List<ViewRouter> changedRouters = new ArrayList<>();
+        for (CompletedTimestamp completed : timestamps) {
+            for (ViewDelta delta : completed.deltas()) {
+                ViewRouter router = routersByViewId.get(delta.viewId());
+                if (router != null && router.enqueueDelta(completed.timestamp(), delta.bytes())) {
+                    changedRouters.add(router);
+                }
             }
         }
-        if (pool.getSizeBytes() > sweepThresholdBytes) {
-            sweepPool();
+        for (ViewRouter router : changedRouters) {
+            router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()));
+            if (pool.getSizeBytes() > sweepThresholdBytes) {
+                sweepPool();
+            }
         }
     }
 

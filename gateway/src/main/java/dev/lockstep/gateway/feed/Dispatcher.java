@@ -47,8 +47,8 @@ final class Dispatcher {
         this.context = context;
         this.writabilityWaiter = writabilityWaiter;
         this.live = createFanOut(0);
-        this.nearBacklog = new Backlog(0, "feed-near");
-        this.farBacklog = new Backlog(GATHER_QUIET_MILLIS, "feed-history-0", "feed-history-1");
+        this.nearBacklog = new Backlog(0, "feed-near-0", "feed-near-1");
+        this.farBacklog = new Backlog(GATHER_QUIET_MILLIS, "feed-history-0", "feed-history-1", "feed-history-2");
     }
 
     /** Continues a subscriber's feed from its cursor. */
@@ -66,7 +66,7 @@ final class Dispatcher {
             }
             live = createFanOut(completed.previousTimestamp());
         }
-        live.applyTimestamp(completed, true);
+        live.applyTimestamps(List.of(completed), true);
         recentHistory.addTimestamp(completed);
         List<CatchUp> groups = List.copyOf(idleGroups);
         idleGroups.clear();
@@ -121,12 +121,18 @@ final class Dispatcher {
             }
         }
 
-        /** Takes the longest-waiting subscriber and all that are within a factor of about two of its lag. */
+        /**
+         * Takes the longest-waiting subscriber and all that are within a factor of about two of its lag. Subscribers
+         * that merge timestamps form their own groups, which can apply many timestamps at once.
+         */
         private List<Subscriber> takeGroup() {
             long lagMillis = getLagMillis(waiting.getFirst());
+            boolean isMerging = waiting.getFirst().request.minIntervalMillis() > 0;
             Map<Boolean, List<Subscriber>> partition = waiting.stream()
-                    .collect(Collectors.partitioningBy(subscriber ->
-                            getLagMillis(subscriber) <= 2 * lagMillis && 2 * getLagMillis(subscriber) >= lagMillis));
+                    .collect(Collectors.partitioningBy(
+                            subscriber -> (subscriber.request.minIntervalMillis() > 0) == isMerging
+                                    && getLagMillis(subscriber) <= 2 * lagMillis
+                                    && 2 * getLagMillis(subscriber) >= lagMillis));
             waiting.clear();
             waiting.addAll(requireNonNull(partition.get(false)));
             return requireNonNull(partition.get(true));
@@ -223,14 +229,15 @@ final class Dispatcher {
         }
 
         private void applyTimestamps(List<CompletedTimestamp> timestamps) {
+            long position = fanOut.getPosition();
             for (CompletedTimestamp completed : timestamps) {
-                if (completed.previousTimestamp() > fanOut.getPosition()
-                        || completed.timestamp() <= fanOut.getPosition()) {
+                if (completed.previousTimestamp() > position || completed.timestamp() <= position) {
                     throw new IllegalStateException("timestamp=%d with previousTimestamp=%d does not follow position=%d"
-                            .formatted(completed.timestamp(), completed.previousTimestamp(), fanOut.getPosition()));
+                            .formatted(completed.timestamp(), completed.previousTimestamp(), position));
                 }
-                fanOut.applyTimestamp(completed, false);
+                position = completed.timestamp();
             }
+            fanOut.applyTimestamps(timestamps, false);
         }
 
         /** A refusal may concern one view or one cursor only, so each subscriber then finds out for itself. */

@@ -37,6 +37,14 @@ final class FanOut {
         Cohort(long intervalMillis) {
             this.intervalMillis = intervalMillis;
         }
+
+        long getSpacingMillis(boolean isLive) {
+            return Math.max(intervalMillis, isLive ? 0 : catchUpSpacingMillis);
+        }
+
+        boolean isDue(long timestamp, boolean isLive) {
+            return timestamp - lastEventTimestamp >= getSpacingMillis(isLive);
+        }
     }
 
     private final BufferSet buffers = new BufferSet();
@@ -94,17 +102,32 @@ final class FanOut {
                 .toList();
     }
 
-    /** Applies the timestamp that follows the position, and delivers the events that are due. */
-    void applyTimestamp(CompletedTimestamp completed, boolean isLive) {
-        flushBeforeNewErrors(completed.errors());
-        buffers.appendDeltas(completed);
-        position = completed.timestamp();
-        errors = completed.errors();
+    /** Applies the timestamps that follow the position, and delivers the events that are due. */
+    void applyTimestamps(List<CompletedTimestamp> timestamps, boolean isLive) {
+        int start = 0;
+        for (int index = 0; index < timestamps.size(); index++) {
+            CompletedTimestamp completed = timestamps.get(index);
+            if (index + 1 == timestamps.size()
+                    || !timestamps.get(index + 1).errors().equals(completed.errors())
+                    || cohortsByInterval.values().stream()
+                            .anyMatch(cohort -> cohort.isDue(completed.timestamp(), isLive))) {
+                applyRun(timestamps.subList(start, index + 1), isLive);
+                start = index + 1;
+            }
+        }
+    }
+
+    /** Applies timestamps that have the same errors, and of which only the last can have events. */
+    private void applyRun(List<CompletedTimestamp> run, boolean isLive) {
+        flushBeforeNewErrors(run.getFirst().errors());
+        buffers.appendDeltas(run);
+        position = run.getLast().timestamp();
+        errors = run.getLast().errors();
         for (Cohort cohort : cohortsByInterval.values()) {
-            long spacingMillis = Math.max(cohort.intervalMillis, isLive ? 0 : cohort.catchUpSpacingMillis);
-            if (position - cohort.lastEventTimestamp >= spacingMillis) {
+            if (cohort.isDue(position, isLive)) {
                 cohort.lastEventTimestamp = position;
-                cohort.catchUpSpacingMillis = Math.min(MAX_CATCH_UP_SPACING_MILLIS, 2 * spacingMillis);
+                cohort.catchUpSpacingMillis =
+                        Math.min(MAX_CATCH_UP_SPACING_MILLIS, 2 * cohort.getSpacingMillis(isLive));
                 flushCohort(cohort, Math.max(1, cohort.intervalMillis));
             }
         }

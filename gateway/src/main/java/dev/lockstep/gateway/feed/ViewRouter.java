@@ -3,7 +3,9 @@ package dev.lockstep.gateway.feed;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.query.feed.FeedView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -23,6 +25,9 @@ final class ViewRouter {
     /** Most rows have no subscriber, and a sparse table rejects them in one probe. */
     private static final float INDEX_LOAD_FACTOR = 0.2f;
 
+    private record QueuedDelta(long timestamp, byte[] bytes) {}
+
+    private final List<QueuedDelta> queuedDeltas = new ArrayList<>();
     private final int columnCount;
     private final ValuePool pool;
     private final Consolidator consolidator;
@@ -85,7 +90,25 @@ final class ViewRouter {
         pool.release(topic.key.word());
     }
 
-    void routeRows(long timestamp, Batch rows) {
+    /** Queues one shard's delta, and returns whether it is the first in the queue. */
+    boolean enqueueDelta(long timestamp, byte[] bytes) {
+        queuedDeltas.add(new QueuedDelta(timestamp, bytes));
+        return queuedDeltas.size() == 1;
+    }
+
+    void routeQueuedDeltas(DeltaCodec codec, Batch scratch) {
+        for (int index = 0; index < queuedDeltas.size(); index++) {
+            QueuedDelta delta = queuedDeltas.get(index);
+            codec.decode(new ByteReader(delta.bytes()), scratch, pool);
+            if (index + 1 == queuedDeltas.size() || queuedDeltas.get(index + 1).timestamp() != delta.timestamp()) {
+                routeRows(delta.timestamp(), scratch);
+                scratch.clear();
+            }
+        }
+        queuedDeltas.clear();
+    }
+
+    private void routeRows(long timestamp, Batch rows) {
         for (Topic topic : unkeyedTopics) {
             if (topic.isUnfiltered()) {
                 appendAll(topic, timestamp, rows);
