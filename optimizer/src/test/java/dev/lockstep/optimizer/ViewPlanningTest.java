@@ -145,6 +145,15 @@ class ViewPlanningTest {
     }
 
     @Test
+    void spreadsGlobalExtremaOverBuckets() {
+        PhysicalPlan plan = planViews("SELECT min(amount), max(sold_at) FROM sales");
+
+        assertThat(findOperators(plan, Operator.OrderedAggregate.class))
+                .extracting(Operator.OrderedAggregate::keyCount)
+                .containsExactly(1, 0);
+    }
+
+    @Test
     void joinsTheGroupsOfAnAggregateThatAnotherViewNeeds() {
         PhysicalPlan plan = planViews(BY_REGION, "SELECT store_id, sum(amount) FROM sales GROUP BY 1");
 

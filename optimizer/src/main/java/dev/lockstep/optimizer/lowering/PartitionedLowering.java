@@ -3,12 +3,17 @@ package dev.lockstep.optimizer.lowering;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlanBuilder;
 import java.util.List;
 
 /** Adds the operator of a {@link RelationNode.Partitioned}, after the exchange that it needs. */
@@ -21,6 +26,9 @@ final class PartitionedLowering {
     /** {@code input} has exactly the columns of the relation's input. */
     static RowStream lower(RelationNode.Partitioned partitioned, RowStream input) {
         List<Expression> columns = partitioned.input().getColumns();
+        if (partitioned.operator() instanceof Operator.OrderedAggregate aggregate && needsBuckets(aggregate, input)) {
+            return aggregateInBuckets(aggregate.calls(), columns, input);
+        }
         RowStream candidates =
                 partitioned.operator() instanceof Operator.TopK topK && needsBuckets(topK, partitioned.input(), input)
                         ? selectInBuckets(topK, partitioned.input(), input)
@@ -41,6 +49,42 @@ final class PartitionedLowering {
                 && relation.getColumnCount() > 0;
     }
 
+    /** So would a global minimum or maximum. */
+    private static boolean needsBuckets(Operator.OrderedAggregate aggregate, RowStream input) {
+        return aggregate.keyCount() == 0
+                && !input.isColocated(List.of())
+                && aggregate.calls().stream().noneMatch(call -> call.function() == AggregateFunction.STRING_AGG);
+    }
+
+    /** Computes the extrema of each of 256 hash buckets, and then the extrema of those. */
+    private static RowStream aggregateInBuckets(List<AggregateCall> calls, List<Expression> columns, RowStream input) {
+        Expression bucket = createBucket(columns.getFirst());
+        List<Expression> bucketedColumns = Scalars.concatenate(List.of(bucket), columns);
+        PhysicalPlanBuilder builder = input.builder();
+        PhysicalNode bucketed = builder.add(new Operator.Exchange(List.of(0)), input.project(bucketedColumns));
+        PhysicalNode partial = builder.add(
+                new Operator.OrderedAggregate(
+                        1,
+                        Scalars.mapAll(
+                                calls,
+                                call -> call.mapExpressions(argument -> Scalars.referTo(argument, bucketedColumns)))),
+                bucketed);
+        List<AggregateCall> finalCalls = Scalars.mapAll(
+                Scalars.listIndexes(calls.size()),
+                index -> calls.get(index)
+                        .mapExpressions(_ ->
+                                new ColumnReference(1 + index, calls.get(index).type())));
+        return RowStream.of(
+                builder,
+                builder.add(
+                        new Operator.OrderedAggregate(0, finalCalls),
+                        builder.add(new Operator.Exchange(List.of()), partial)));
+    }
+
+    private static Expression createBucket(Expression value) {
+        return new Call(ScalarFunction.HASH_BUCKET, List.of(value), DataType.INTEGER);
+    }
+
     /** Keeps the first rows of each of 256 hash buckets. The bucket is the last column, so it does not break ties. */
     private static RowStream selectInBuckets(Operator.TopK topK, Relation relation, RowStream input) {
         List<Expression> columns = relation.getColumns();
@@ -50,7 +94,7 @@ final class PartitionedLowering {
                 .filter(Cardinality::isHigh)
                 .findFirst()
                 .orElse(columns.getFirst());
-        Expression bucket = new Call(ScalarFunction.HASH_BUCKET, List.of(hashed), DataType.INTEGER);
+        Expression bucket = createBucket(hashed);
         Operator bucketTopK = new Operator.TopK(
                 List.of(columns.size()), topK.ordering(), 0, topK.offset() + topK.limit(), topK.keepErrors());
         return input.combine(Scalars.concatenate(columns, List.of(bucket)), List.of(), false)
