@@ -37,19 +37,37 @@ import java.util.TreeMap;
  * it has read the result.
  */
 public final class QueryExecutor implements AutoCloseable {
+    /** Every row on the heap passes through a buffer; sorted copies and the result take about this multiple of those. */
+    private static final int HEAP_BYTES_PER_BUFFER_BYTE = 2;
+
+    private static final int CHUNKS_PER_NATIVE_CHECK = 16;
+
+    private final QueryMemory.Reservation reservation;
     private final ShardContext context;
     private final Graph graph;
     private final Map<Integer, StreamOperator> inputs = new HashMap<>();
+    private long chunkCount;
+    private long nativeBytes;
 
     /**
      * Prepares a plan that has one sink and reads no base table.
      *
      * @param timestamp the value of {@code now()}
+     * @param reservation is kept up to date with the memory in use; the caller closes it
      */
-    public QueryExecutor(PhysicalPlan plan, long timestamp, ValuePool pool, ResourceLimits limits) {
+    public QueryExecutor(PhysicalPlan plan, long timestamp, ValuePool pool, QueryMemory.Reservation reservation) {
+        this.reservation = reservation;
         StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
         store.beginStep(timestamp);
-        context = new ShardContext(0, 1, limits, store, new Scratch(), new ErrorCounts(store), new OperatorTimer());
+        context = new ShardContext(
+                0,
+                1,
+                ResourceLimits.DEFAULT,
+                store,
+                new Scratch(),
+                new ErrorCounts(store),
+                new OperatorTimer(),
+                this::checkMemory);
         OperatorFactory factory = new OperatorFactory(context, new Outboxes(1, pool), null);
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         for (PhysicalNode node : plan.nodes()) {
@@ -60,6 +78,7 @@ public final class QueryExecutor implements AutoCloseable {
             }
         }
         graph = new Graph(plan, operators, Set.of(), false);
+        graph.assumeSingleTimestamp();
         graph.getSinks().getFirst().startPublishing();
     }
 
@@ -96,6 +115,15 @@ public final class QueryExecutor implements AutoCloseable {
         return deltas.isEmpty()
                 ? new Batch(sink.getContext().getNode().valueTypes().size())
                 : deltas.getFirst().decodeRows(context.getPool());
+    }
+
+    private void checkMemory() {
+        if (++chunkCount % CHUNKS_PER_NATIVE_CHECK == 0) {
+            nativeBytes = context.store().getSizeBytes();
+        }
+        long bufferBytes = context.scratch().getPeakBufferBytes();
+        reservation.setUsage(
+                HEAP_BYTES_PER_BUFFER_BYTE * bufferBytes + context.getPool().getSizeBytes(), nativeBytes);
     }
 
     /** Frees the operators' state and releases their handles. */

@@ -84,8 +84,8 @@ public final class Shard implements AutoCloseable {
         tables = new BaseTables(store, shardIndex, shardCount);
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount, store.getPool());
-        ShardContext context =
-                new ShardContext(shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors, timer);
+        ShardContext context = new ShardContext(
+                shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors, timer, () -> {});
         plans = new PlanManager(context, tables, reader, outboxes);
         failures = new FailureTracker(context, plans);
         plans.restoreState(planState, isRescaled);

@@ -6,14 +6,18 @@ import static dev.lockstep.dataflow.PlanParts.number;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
@@ -31,28 +35,69 @@ final class QueryExecutorTest {
 
     @Test
     void throwsTheRuntimeErrorOfAnyRow() {
-        assertThatThrownBy(() -> countRows(call(">", call("/", literal(1), number(0)), literal(0)), 3_000))
+        assertFails(
+                ErrorCode.DIVISION_BY_ZERO,
+                () -> countRows(call(">", call("/", literal(1), number(0)), literal(0)), 3_000));
+    }
+
+    @Test
+    void extremaAndTopRowsStreamWithinASmallBudget() {
+        QueryMemory memory = new QueryMemory(1 << 20, 1 << 20);
+        AggregateCall maximum = AggregateCall.of(AggregateFunction.MAX, number(0), DataType.BIGINT);
+        assertThat(runQuery(memory, 500_000, new Operator.OrderedAggregate(0, List.of(maximum))))
+                .containsExactly(499_999L);
+        assertThat(runQuery(
+                        memory,
+                        500_000,
+                        new Operator.TopK(List.of(), List.of(new SortKey(number(0), true, false)), 1, 2, false)))
+                .containsExactlyInAnyOrder(499_998L, 499_997L);
+    }
+
+    @Test
+    void queriesShareOneBudgetAndReleaseIt() {
+        QueryMemory memory = new QueryMemory(8 << 20, 8 << 20);
+        assertFails(ErrorCode.LIMIT_EXCEEDED, () -> runQuery(memory, 500_000, new Operator.Aggregate()));
+        try (QueryMemory.Reservation other = memory.openReservation()) {
+            other.setUsage(8 << 20, 0);
+            assertFails(ErrorCode.OVERLOADED, () -> runQuery(memory, 10_000, new Operator.Aggregate()));
+        }
+        assertThat(runQuery(memory, 10_000, new Operator.Aggregate())).hasSize(10_000);
+    }
+
+    private static void assertFails(ErrorCode code, Runnable query) {
+        assertThatThrownBy(query::run)
                 .isInstanceOfSatisfying(
                         LockstepException.class,
-                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+                        failure -> assertThat(failure.getCode()).isEqualTo(code));
     }
 
     /** Counts the numbers below {@code limit} that satisfy {@code predicate}. */
     private static long countRows(Expression predicate, int limit) {
+        return Iterables.getOnlyElement(runQuery(
+                QueryMemory.PROCESS,
+                limit,
+                new Operator.Filter(predicate, false),
+                new Operator.Combine(List.of(), List.of(), false),
+                new Operator.Aggregate()));
+    }
+
+    /** Passes the numbers below {@code limit} through the operators, and returns the first column of the result. */
+    private static List<Long> runQuery(QueryMemory memory, int limit, Operator... operators) {
         PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
         PhysicalNode node = builder.addSource(new Operator.Input(0), List.of(DataType.BIGINT));
-        node = builder.add(new Operator.Filter(predicate, false), node);
-        node = builder.add(new Operator.Combine(List.of(), List.of(), false), node);
-        builder.add(
-                PlanParts.createSink(0, List.of(number(0)), List.of(), false),
-                builder.add(new Operator.Aggregate(), node));
+        for (Operator operator : operators) {
+            node = builder.add(operator, node);
+        }
+        builder.add(PlanParts.createSink(0, List.of(number(0)), List.of(), false), node);
         Batch numbers = new Batch(1);
         LongStream.range(0, limit).forEach(value -> numbers.appendRow(new long[] {value}, 1));
-        try (QueryExecutor executor = new QueryExecutor(builder.build(), 1, new ValuePool(), ResourceLimits.DEFAULT)) {
+        try (QueryMemory.Reservation reservation = memory.openReservation();
+                QueryExecutor executor = new QueryExecutor(builder.build(), 1, new ValuePool(), reservation)) {
             executor.addInput(0, numbers);
             Batch result = executor.finish();
-            assertThat(Arrays.copyOf(result.getWeights(), result.getRowCount())).containsExactly(1);
-            return result.getWord(0, 0);
+            assertThat(Arrays.stream(result.getWeights(), 0, result.getRowCount()))
+                    .allMatch(weight -> weight == 1);
+            return Longs.asList(Arrays.copyOf(result.getColumn(0), result.getRowCount()));
         }
     }
 }

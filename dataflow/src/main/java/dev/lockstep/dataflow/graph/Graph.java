@@ -15,6 +15,7 @@ import dev.lockstep.plan.physical.PhysicalPlan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -118,6 +119,16 @@ public final class Graph {
         boolean isSingleShard = operator.getContext().getShard().shardCount() == 1;
         return consumer instanceof AggregateOperator
                 || (consumer instanceof ExchangeOperator && isSingleShard && feedsOnlyAggregate(consumer));
+    }
+
+    /** Lets operators drop the state that only later timestamps need, because there will be none. */
+    public void assumeSingleTimestamp() {
+        BitSet insertOnlyIds = InsertOnlyStreams.findNodes(plan);
+        operators.forEach((id, operator) -> {
+            if (getInputIds(id).stream().allMatch(insertOnlyIds::get)) {
+                operator.assumeInsertOnlyInput();
+            }
+        });
     }
 
     public PhysicalPlan getPlan() {

@@ -51,6 +51,8 @@ public final class ExtremumOperator extends StreamOperator {
     /** By call and by the group's row id. */
     private final List<Int2ObjectMap<TopRows>> runnersUp = new ArrayList<>();
 
+    private boolean isInsertOnly;
+
     public ExtremumOperator(OperatorContext context, Operator.OrderedAggregate aggregate) {
         super(context);
         List<Expression> columns = OrderedAggregateOperator.listStoredColumns(context, aggregate);
@@ -79,15 +81,28 @@ public final class ExtremumOperator extends StreamOperator {
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
-        input.addRows(new Batch(storedColumns.evaluate(rows), rows.getWeights(), rows.getRowCount()));
+        Batch stored = new Batch(storedColumns.evaluate(rows), rows.getWeights(), rows.getRowCount());
+        if (isInsertOnly) {
+            applyChunk(stored);
+        } else {
+            input.addRows(stored);
+        }
+    }
+
+    @Override
+    public void assumeInsertOnlyInput() {
+        isInsertOnly = true;
     }
 
     @Override
     protected void flush() {
-        if (input.isEmpty()) {
+        if (input.isEmpty() && changedGroups.isEmpty()) {
             return;
         }
-        input.drain(this::applyChunk);
+        input.drain(chunk -> {
+            inputRows.addRows(chunk);
+            applyChunk(chunk);
+        });
         Batch output = scratch.allocateBatch(width - 1);
         for (int offset = 0; offset < changedGroups.size(); offset += 2 + 2 * orderings.length) {
             finishGroup(offset, output);
@@ -102,7 +117,6 @@ public final class ExtremumOperator extends StreamOperator {
     }
 
     private void applyChunk(Batch delta) {
-        inputRows.addRows(delta);
         int[] rows = scratch.allocateIndexes();
         int[] offsets = scratch.allocateIndexes();
         groups.findOrInsertAll(delta.getColumns(), delta.getRowCount(), rows);

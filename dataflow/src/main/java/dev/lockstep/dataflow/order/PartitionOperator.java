@@ -79,7 +79,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     }
 
     @Override
-    protected final void flush() {
+    protected void flush() {
         if (input.isEmpty()) {
             return;
         }

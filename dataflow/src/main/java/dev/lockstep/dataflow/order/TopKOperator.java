@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * of the two prefixes reports its own changes, so the work does not depend on the limit.
  */
 public final class TopKOperator extends PartitionOperator<TopKOperator.Prefixes> {
+    private static final long MAX_CANDIDATE_ROWS = 100_000;
+
     private final RowOrdering ordering;
     private final int[] sortColumns;
     private final Operator.TopK topK;
     private final boolean isUnlimited;
+    /** If the input only inserts, the best rows so far; the others are dropped as they arrive. */
+    private @Nullable TopRows candidates;
 
     /** The rows before the output and those through its end; null stands for no rows and all rows respectively. */
     record Prefixes(@Nullable TopRows skipped, @Nullable TopRows included) {}
@@ -36,9 +40,30 @@ public final class TopKOperator extends PartitionOperator<TopKOperator.Prefixes>
         Batch orderable = topK.keepErrors()
                 ? Batches.removeErrorRows(rows, sortColumns, scratch, (error, row) -> emitInputRow(rows, row))
                 : context.removeErrorRows(rows, sortColumns);
-        if (topK.limit() > 0) {
+        if (candidates != null) {
+            candidates.addRows(orderable);
+        } else if (topK.limit() > 0) {
             addInput(orderable);
         }
+    }
+
+    @Override
+    public void assumeInsertOnlyInput() {
+        if (topK.partitionColumns().isEmpty()
+                && topK.limit() > 0
+                && topK.limit() <= MAX_CANDIDATE_ROWS - topK.offset()) {
+            candidates = new TopRows(ordering, topK.offset() + topK.limit());
+        }
+    }
+
+    @Override
+    protected void flush() {
+        if (candidates != null) {
+            Batch rows = new Batch(context.getNode().valueTypes().size());
+            candidates.forEachSelectedRow(rows::appendRow);
+            scratch.forEachChunk(rows, this::addInput);
+        }
+        super.flush();
     }
 
     private void emitInputRow(Batch rows, int row) {

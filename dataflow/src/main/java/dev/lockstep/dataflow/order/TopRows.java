@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.order;
 
+import dev.lockstep.core.Batch;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
@@ -25,13 +26,32 @@ final class TopRows {
     /** The last row that is held, or null if the whole partition is. */
     private long @Nullable [] bound;
 
-    TopRows(RowOrdering ordering, long limit, RowSource partition) {
+    TopRows(RowOrdering ordering, long limit) {
         this.ordering = ordering;
         this.limit = limit;
         this.selection = new TreeMap<>(ordering);
         this.reserve = new TreeMap<>(ordering);
+    }
+
+    TopRows(RowOrdering ordering, long limit, RowSource partition) {
+        this(ordering, limit);
         partition.forEachRow((words, weight) -> addChange(words, weight, TopRows::ignoreChange));
         fillSelection(TopRows::ignoreChange);
+    }
+
+    /** Adds a chunk of insertions. */
+    void addRows(Batch rows) {
+        WordRange range = ordering.getRangeUpTo(bound);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (!range.excludes(rows.getColumns(), row)) {
+                addChange(rows.copyRow(row), rows.getWeight(row), TopRows::ignoreChange);
+            }
+        }
+        fillSelection(TopRows::ignoreChange);
+    }
+
+    void forEachSelectedRow(ObjLongConsumer<long[]> visitor) {
+        selection.forEach(visitor::accept);
     }
 
     long @Nullable [] getFirstRow() {

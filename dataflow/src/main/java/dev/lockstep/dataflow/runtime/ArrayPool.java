@@ -17,13 +17,22 @@ final class ArrayPool<T> {
     private final List<Deque<T>> arraysByLengthBits =
             Stream.<Deque<T>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
     private long pooledElementCount;
+    private long takenElementCount;
+    private long peakElementCount;
 
     ArrayPool(IntFunction<T> factory) {
         this.factory = factory;
     }
 
+    /** Returns the most elements that were in use at once. */
+    long getPeakElementCount() {
+        return peakElementCount;
+    }
+
     /** Returns a new array, or one with the content that it was returned with. */
     T takeArray(int length) {
+        takenElementCount += length;
+        peakElementCount = Math.max(peakElementCount, takenElementCount);
         T array = arraysByLengthBits.get(Integer.numberOfTrailingZeros(length)).pollLast();
         if (array == null) {
             return factory.apply(length);
@@ -33,6 +42,7 @@ final class ArrayPool<T> {
     }
 
     void returnArray(T array, int length) {
+        takenElementCount -= length;
         if (length > 0 && pooledElementCount + length <= MAX_POOLED_ELEMENTS) {
             pooledElementCount += length;
             arraysByLengthBits.get(Integer.numberOfTrailingZeros(length)).addLast(array);

@@ -51,6 +51,11 @@ public final class Scratch {
         return new Batch(allocateColumns(width), allocateColumn(), 0);
     }
 
+    /** Returns the most memory that accumulators and buffers have held at once. */
+    public long getPeakBufferBytes() {
+        return wordArrays.getPeakElementCount() * Long.BYTES + slotArrays.getPeakElementCount() * Integer.BYTES;
+    }
+
     ArrayPool<long[]> getWordArrays() {
         return wordArrays;
     }

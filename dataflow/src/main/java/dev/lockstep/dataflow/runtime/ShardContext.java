@@ -4,7 +4,11 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.StateStore;
 
-/** What all operators of one shard share. */
+/**
+ * What all operators of one shard share.
+ *
+ * @param memoryCheck runs before each chunk, and aborts an ad hoc query by throwing
+ */
 public record ShardContext(
         int shardIndex,
         int shardCount,
@@ -12,7 +16,8 @@ public record ShardContext(
         StateStore store,
         Scratch scratch,
         ErrorCounts errors,
-        OperatorTimer timer) {
+        OperatorTimer timer,
+        Runnable memoryCheck) {
     public ValuePool getPool() {
         return store.getPool();
     }

@@ -44,6 +44,9 @@ public abstract class StreamOperator {
         return true;
     }
 
+    /** Tells the operator that it runs for one timestamp, in which its input retracts nothing. */
+    public void assumeInsertOnlyInput() {}
+
     /** Passes a chunk to every consumer. */
     protected final void emit(Batch rows) {
         for (Edge edge : consumers) {
@@ -64,6 +67,7 @@ public abstract class StreamOperator {
         if (hasFailed || rows.isEmpty()) {
             return;
         }
+        context.getShard().memoryCheck().run();
         inputRowCount += rows.getRowCount();
         long mark = scratch.getMark();
         StreamOperator caller = timer.switchTo(this);

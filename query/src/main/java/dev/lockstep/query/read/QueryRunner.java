@@ -3,8 +3,8 @@ package dev.lockstep.query.read;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.QueryExecutor;
+import dev.lockstep.dataflow.QueryMemory;
 import dev.lockstep.dataflow.read.ReadRequest;
-import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.codegen.Kernel;
@@ -20,6 +20,8 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.statement.Statement.Select;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one ad hoc query: workers scan and filter at the snapshot, and this process evaluates the rest. */
 public final class QueryRunner {
@@ -49,11 +51,29 @@ public final class QueryRunner {
         if (query != null && isSorted && query.limit() != LogicalPlan.TopK.UNLIMITED) {
             query = null;
         }
-        RowSource source = query != null ? streamRows(query, !isSorted) : RowSource.of(evaluatePlan(select.plan()));
-        if (isSorted) {
-            source = RowSource.of(RowSorter.sortRows(source, select.plan().getColumnCount(), select.ordering(), pool));
+        int columnCount = select.columns().size();
+        long limit = query != null ? query.limit() : Long.MAX_VALUE;
+        if (query != null && !isSorted) {
+            return new ResultCursor(streamRows(query, true), columnCount, limit, pool);
         }
-        return new ResultCursor(source, select.columns().size(), query != null ? query.limit() : Long.MAX_VALUE, pool);
+        QueryMemory.Reservation reservation = QueryMemory.PROCESS.openReservation();
+        try {
+            return new ResultCursor(materializeRows(select, query, reservation), columnCount, limit, pool);
+        } catch (RuntimeException failure) {
+            reservation.close();
+            throw failure;
+        }
+    }
+
+    /** Computes the whole result, whose memory stays reserved until its source is closed. */
+    private RowSource materializeRows(Select select, @Nullable ScanQuery query, QueryMemory.Reservation reservation) {
+        RowSource source =
+                query != null ? streamRows(query, false) : RowSource.of(evaluatePlan(select.plan(), reservation));
+        Batch rows = select.ordering().isEmpty()
+                ? Objects.requireNonNull(source.fetchBatch())
+                : RowSorter.sortRows(source, select.plan().getColumnCount(), select.ordering(), pool, reservation);
+        reservation.setUsage(RowSorter.estimateSizeBytes(rows) + pool.getSizeBytes(), 0);
+        return RowSource.of(rows, reservation::close);
     }
 
     /** With {@code isSweeping}, each batch invalidates the handles of the last, so that memory stays bounded. */
@@ -79,10 +99,9 @@ public final class QueryRunner {
         };
     }
 
-    private Batch evaluatePlan(LogicalPlan plan) {
+    private Batch evaluatePlan(LogicalPlan plan, QueryMemory.Reservation reservation) {
         QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, snapshot.timestamp());
-        HeapGuard heapGuard = new HeapGuard();
-        try (var executor = new QueryExecutor(queryPlan.plan(), snapshot.timestamp(), pool, ResourceLimits.DEFAULT)) {
+        try (var executor = new QueryExecutor(queryPlan.plan(), snapshot.timestamp(), pool, reservation)) {
             for (int index = 0; index < queryPlan.scans().size(); index++) {
                 ScanRequest request = queryPlan.scans().get(index);
                 RowSource scan = openScan(request.relationId(), request.filter(), request.columns());
@@ -90,7 +109,6 @@ public final class QueryRunner {
                 for (Batch rows; rowCount < request.rowLimit() && (rows = scan.fetchBatch()) != null; ) {
                     rowCount += rows.getRowCount();
                     executor.addInput(index, rows);
-                    heapGuard.checkHeap();
                 }
             }
             return executor.finish();

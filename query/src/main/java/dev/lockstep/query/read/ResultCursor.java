@@ -47,6 +47,7 @@ final class ResultCursor implements RowCursor {
     @Override
     public void close() {
         remainingRowCount = 0;
+        source.close();
     }
 
     private boolean fetchInput() {

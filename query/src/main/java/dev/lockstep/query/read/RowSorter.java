@@ -1,10 +1,10 @@
 package dev.lockstep.query.read;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.QueryMemory;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.SortKey;
@@ -15,23 +15,22 @@ import java.util.stream.IntStream;
 
 /** Sorts a whole result in memory for its ORDER BY. */
 final class RowSorter {
-    private static final long MAX_WORD_COUNT = 32 << 20;
-    private static final long MAX_POOL_BYTES = 256 << 20;
+    /** The rows while their arrays double, the sorted copy and the order. */
+    private static final int COPIES_PER_ROW = 4;
 
     private RowSorter() {}
 
     /** The expressions of {@code ordering} are column references. The source must not sweep the pool. */
-    static Batch sortRows(RowSource source, int columnCount, List<SortKey> ordering, ValuePool pool) {
+    static Batch sortRows(
+            RowSource source,
+            int columnCount,
+            List<SortKey> ordering,
+            ValuePool pool,
+            QueryMemory.Reservation reservation) {
         Batch rows = new Batch(columnCount);
         for (Batch batch; (batch = source.fetchBatch()) != null; ) {
             rows.appendAll(batch);
-            if ((long) rows.getRowCount() * (columnCount + 1) > MAX_WORD_COUNT
-                    || pool.getSizeBytes() > MAX_POOL_BYTES) {
-                throw LockstepException.format(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "ORDER BY cannot sort %d or more of these rows; add a LIMIT",
-                        rows.getRowCount());
-            }
+            reservation.setUsage(COPIES_PER_ROW * estimateSizeBytes(rows) + pool.getSizeBytes(), 0);
         }
         int[] order = IntStream.range(0, rows.getRowCount()).toArray();
         IntArrays.mergeSort(
@@ -45,6 +44,10 @@ final class RowSorter {
             sorted.appendRow(rows, row, rows.getWeight(row));
         }
         return sorted;
+    }
+
+    static long estimateSizeBytes(Batch rows) {
+        return (long) rows.getRowCount() * (rows.getColumnCount() + 1) * Long.BYTES;
     }
 
     private static IntComparator createComparator(Batch rows, SortKey key, ValuePool pool) {

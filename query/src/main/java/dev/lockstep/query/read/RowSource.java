@@ -9,10 +9,22 @@ interface RowSource {
     @Nullable
     Batch fetchBatch();
 
+    /** Releases what the source holds. It may be called more than once. */
+    default void close() {}
+
     /** Returns a source of one batch. */
     static RowSource of(Batch rows) {
+        return of(rows, () -> {});
+    }
+
+    static RowSource of(Batch rows, Runnable closeAction) {
         return new RowSource() {
             private boolean isDone;
+
+            @Override
+            public void close() {
+                closeAction.run();
+            }
 
             @Override
             public @Nullable Batch fetchBatch() {
