@@ -37,7 +37,7 @@ import java.util.TreeMap;
  * it has read the result.
  */
 public final class QueryExecutor implements AutoCloseable {
-    /** Every row on the heap passes through a buffer; sorted copies and the result take about this multiple of those. */
+    /** Every row on the heap passes through a buffer. With copies, and arrays that double, it takes this multiple. */
     private static final int HEAP_BYTES_PER_BUFFER_BYTE = 2;
 
     private static final int CHUNKS_PER_NATIVE_CHECK = 16;
@@ -123,7 +123,7 @@ public final class QueryExecutor implements AutoCloseable {
         }
         long bufferBytes = context.scratch().getPeakBufferBytes();
         reservation.setUsage(
-                HEAP_BYTES_PER_BUFFER_BYTE * bufferBytes + context.getPool().getSizeBytes(), nativeBytes);
+                HEAP_BYTES_PER_BUFFER_BYTE * (bufferBytes + context.getPool().getSizeBytes()), nativeBytes);
     }
 
     /** Frees the operators' state and releases their handles. */

@@ -12,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  */
 public final class QueryMemory {
-    /** Half of the heap, and an eighth of the machine's memory for native state. */
+    /** A third of the heap, and an eighth of the machine's memory for native state. */
     public static final QueryMemory PROCESS = new QueryMemory(
-            Runtime.getRuntime().maxMemory() / 2,
+            Runtime.getRuntime().maxMemory() / 3,
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 8);
 
     private static final Cleaner CLEANER = Cleaner.create();

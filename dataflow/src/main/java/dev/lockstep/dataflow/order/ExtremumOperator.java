@@ -84,6 +84,7 @@ public final class ExtremumOperator extends StreamOperator {
         Batch stored = new Batch(storedColumns.evaluate(rows), rows.getWeights(), rows.getRowCount());
         if (isInsertOnly) {
             applyChunk(stored);
+            forgetChanges();
         } else {
             input.addRows(stored);
         }
@@ -96,9 +97,30 @@ public final class ExtremumOperator extends StreamOperator {
 
     @Override
     protected void flush() {
-        if (input.isEmpty() && changedGroups.isEmpty()) {
-            return;
+        if (isInsertOnly) {
+            emitAllGroups();
+        } else if (!input.isEmpty()) {
+            emitChangedGroups();
         }
+    }
+
+    private void emitAllGroups() {
+        Batch output = scratch.allocateBatch(width - 1);
+        for (int row = groups.getNextRow(0); row != RowTable.ABSENT; row = groups.getNextRow(row + 1)) {
+            appendCurrentRow(output, row);
+            emitIfFull(output);
+        }
+        emit(output);
+    }
+
+    private void emitIfFull(Batch output) {
+        if (output.getRowCount() >= Scratch.CHUNK_ROWS - 1) {
+            emit(output);
+            output.clear();
+        }
+    }
+
+    private void emitChangedGroups() {
         input.drain(chunk -> {
             inputRows.addRows(chunk);
             applyChunk(chunk);
@@ -106,12 +128,16 @@ public final class ExtremumOperator extends StreamOperator {
         Batch output = scratch.allocateBatch(width - 1);
         for (int offset = 0; offset < changedGroups.size(); offset += 2 + 2 * orderings.length) {
             finishGroup(offset, output);
-            if (output.getRowCount() >= Scratch.CHUNK_ROWS - 1) {
-                emit(output);
-                output.clear();
-            }
+            emitIfFull(output);
         }
         emit(output);
+        forgetChanges();
+    }
+
+    private void forgetChanges() {
+        for (int offset = 0; offset < changedGroups.size(); offset += 2 + 2 * orderings.length) {
+            Memory.putWord(groups.getAddress((int) changedGroups.getLong(offset)), width, 0);
+        }
         changedGroups.clear();
         changedGroups.trim(Scratch.CHUNK_ROWS * Scratch.CHUNK_ROWS / 4);
     }
@@ -179,9 +205,8 @@ public final class ExtremumOperator extends StreamOperator {
             appendOutput(output, row, -1, call -> changedGroups.getLong(getStateOffset(offset, call) - 1));
         }
         if (hasChanged && exists) {
-            appendOutput(output, row, 1, call -> groups.get(row, keyCount + 1 + call));
+            appendCurrentRow(output, row);
         }
-        Memory.putWord(groups.getAddress(row), width, 0);
         if (!exists) {
             runnersUp.forEach(cache -> cache.remove(row));
             groups.remove(row);
@@ -210,6 +235,10 @@ public final class ExtremumOperator extends StreamOperator {
         long[] first = {Words.NULL};
         values.forEachRow((words, _) -> first[0] = ordering.compare(words, first) < 0 ? words[0] : first[0]);
         return first[0];
+    }
+
+    private void appendCurrentRow(Batch output, int row) {
+        appendOutput(output, row, 1, call -> groups.get(row, keyCount + 1 + call));
     }
 
     private void appendOutput(Batch output, int row, long weight, IntToLongFunction extrema) {
