@@ -112,7 +112,7 @@ public final class WorkerNode {
         registerMessage(
                 OutputMessage.TYPE,
                 OutputMessage::generation,
-                (replica, _, message) -> replica.getPublisher().handleChildOutput(message));
+                (replica, source, message) -> replica.getPublisher().handleChildOutput(source, message));
     }
 
     private void registerRequestHandlers() {

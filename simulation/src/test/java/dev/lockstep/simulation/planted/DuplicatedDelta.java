@@ -40,6 +40,7 @@ final class DuplicatedDelta extends InterceptingEnvironment {
                 received.generation(),
                 received.streamId(),
                 received.headGroup(),
+                false,
                 replaceDeltas(received.output(), deltas));
         return List.of(message.withBody(OutputMessage.TYPE.codec().encode(changed)));
     }

@@ -33,7 +33,8 @@ final class EarlyPublication extends InterceptingEnvironment {
             OutputMessage behind = group.getValue();
             if (behind.output().timestamp() == received.output().previousTimestamp()) {
                 CompletedTimestamp empty = DuplicatedDelta.replaceDeltas(received.output(), List.of());
-                group.setValue(new OutputMessage(behind.generation(), behind.streamId(), behind.headGroup(), empty));
+                group.setValue(
+                        new OutputMessage(behind.generation(), behind.streamId(), behind.headGroup(), false, empty));
                 messages.add(message.withBody(OutputMessage.TYPE.codec().encode(group.getValue())));
             }
         }

@@ -27,9 +27,9 @@ final class LiveOutput {
     LiveOutput(Messenger messenger, CoordinatorClient coordinator) {
         this.messenger = messenger;
         this.coordinator = coordinator;
-        messenger.register(OutputMessage.TYPE, (_, message) -> {
+        messenger.register(OutputMessage.TYPE, (source, message) -> {
             if (connection != null && connection.streamId == message.streamId()) {
-                connection.collector.acceptMessage(message);
+                connection.collector.acceptMessage(source, message);
             }
         });
         messenger
@@ -87,6 +87,7 @@ final class LiveOutput {
                             connection.range,
                             version,
                             views,
+                            publishedTimestamp,
                             publishedTimestamp));
         }
     }

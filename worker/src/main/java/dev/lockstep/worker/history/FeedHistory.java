@@ -9,9 +9,11 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedHistory {
     private static final long CHUNK_BYTES = 4 << 20;
+    private static final long RECENT_MILLIS = 60_000;
     private static final long MAX_SERVICE_MILLIS_PER_TIMESTAMP = 1_000;
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
@@ -38,6 +41,7 @@ public final class FeedHistory {
     private final long budgetBytes;
     private final Runnable uploadListener;
     private final List<HistoryChunk> chunks = new ArrayList<>();
+    private final Deque<HistoryChunk> recentChunks = new ArrayDeque<>();
     private final List<CompletedTimestamp> openTimestamps = new ArrayList<>();
     private RetentionPolicy policy = RetentionPolicy.of(Catalog.EMPTY, List.of());
     private long startTimestamp;
@@ -100,6 +104,7 @@ public final class FeedHistory {
     public void sealChunk() {
         if (!openTimestamps.isEmpty()) {
             chunks.add(HistoryChunk.seal(openTimestamps, openDurationMillis, serviceMillis, policy));
+            cacheChunk(chunks.getLast());
             openTimestamps.clear();
             openBytes = 0;
             openDurationMillis = 0;
@@ -147,6 +152,18 @@ public final class FeedHistory {
                 ErrorCode.CURSOR_EXPIRED, "cursor=%d is older than the retained feed history", cursor);
     }
 
+    /** Gateways that catch up or whose subscribers reconnect all read the same recent chunks. */
+    private void cacheChunk(HistoryChunk sealed) {
+        recentChunks.add(sealed.copyInMemory());
+        long sizeBytes =
+                recentChunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum();
+        while (!recentChunks.isEmpty()
+                && (sizeBytes > budgetBytes / 2
+                        || serviceMillis - recentChunks.element().endServiceMillis() > RECENT_MILLIS)) {
+            sizeBytes -= recentChunks.remove().getMemoryBytes();
+        }
+    }
+
     private void checkRetention(ViewSet views, long cursor) {
         HistoryChunk first = Iterables.getFirst(findChunksAfter(cursor), null);
         if (first != null) {
@@ -177,8 +194,9 @@ public final class FeedHistory {
 
     /** Returns the first chunk that ends after {@code cursor}, and those of other shards that overlap it. */
     private List<HistoryChunk> findChunksAfter(long cursor) {
+        boolean isRecent = !recentChunks.isEmpty() && recentChunks.element().afterTimestamp() <= cursor;
         List<HistoryChunk> found = new ArrayList<>();
-        for (HistoryChunk chunk : chunks) {
+        for (HistoryChunk chunk : isRecent ? recentChunks : chunks) {
             if (chunk.throughTimestamp() > cursor
                     && (found.isEmpty()
                             || chunk.afterTimestamp() < found.getFirst().throughTimestamp())) {

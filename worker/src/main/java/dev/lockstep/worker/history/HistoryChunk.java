@@ -61,6 +61,18 @@ record HistoryChunk(
                 stored.sections().stream().map(HistorySection::new).toList());
     }
 
+    /** See {@link HistorySection#copyInMemory}. */
+    HistoryChunk copyInMemory() {
+        List<HistorySection> copies =
+                sections.stream().map(HistorySection::copyInMemory).toList();
+        return new HistoryChunk(
+                afterTimestamp, throughTimestamp, durationMillis, endServiceMillis, viewIdLimit, copies);
+    }
+
+    long getMemoryBytes() {
+        return sections.stream().mapToLong(HistorySection::getUnsavedBytes).sum();
+    }
+
     /** Describes this chunk for a checkpoint at {@code serviceMillis}, without the sections that have expired. */
     HistoryManifest.Chunk describe(long serviceMillis, RetentionPolicy policy) {
         long ageMillis = serviceMillis - endServiceMillis;

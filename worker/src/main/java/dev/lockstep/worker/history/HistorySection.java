@@ -39,6 +39,11 @@ final class HistorySection {
         this.blobs = stored.blobs();
     }
 
+    /** Returns a section that shares this one's bytes, which must not be uploaded yet, and keeps them. */
+    HistorySection copyInMemory() {
+        return new HistorySection(views, new EncodedSection(requireNonNull(bytes), headerBytes));
+    }
+
     ViewSet getViews() {
         return views;
     }

@@ -1,8 +1,11 @@
 package dev.lockstep.worker.output;
 
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.topology.GroupRange;
+import dev.lockstep.worker.topology.GroupTree;
 import dev.lockstep.worker.topology.Layout;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +20,15 @@ import org.slf4j.LoggerFactory;
  * <p>The first copy from each range is used, and the checksum of each later copy is compared with it. Timestamps are
  * emitted in increasing order. Nothing is resent: a timestamp that is still incomplete when a later one completes is
  * skipped, and the gateway reads it from the history. After a checksum mismatch nothing more is emitted.
+ *
+ * <p>Where outputs are relayed, only one replica of each range sends large deltas, and the others send digests. The role
+ * passes to a replica whose digest is not followed by the deltas within a short delay.
  */
 public final class OutputCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(OutputCollector.class);
     private static final int MAX_INCOMPLETE_COUNT = 64;
     private static final int MAX_COMPARED_COUNT = 256;
+    private static final Duration SENDER_SWITCH_DELAY = Duration.ofMillis(25);
 
     private final Messenger messenger;
     private final List<GroupRange> remoteRanges;
@@ -30,6 +37,8 @@ public final class OutputCollector {
     private final Runnable divergenceListener;
     private final TreeMap<Long, Map<Integer, CompletedTimestamp>> incompleteParts = new TreeMap<>();
     private final TreeMap<Long, Map<Integer, Long>> checksums = new TreeMap<>();
+    private final Map<Integer, Address> deltaSendersByHead = new HashMap<>();
+    private Consumer<GroupRange> rangeSubscriber = _ -> {};
     private long emittedTimestamp;
     private boolean hasDiverged;
 
@@ -54,21 +63,56 @@ public final class OutputCollector {
     /** Sends {@code subscription} to every replica of each remote range's head. */
     public void renewSubscription(Layout layout, Subscription subscription) {
         emittedTimestamp = Math.max(emittedTimestamp, subscription.afterTimestamp());
-        for (GroupRange range : remoteRanges) {
-            messenger.multicast(layout.getReplicas(range.head()), Subscription.TYPE, subscription.withRange(range));
-        }
+        rangeSubscriber = range -> subscribeToRange(layout, subscription, range);
+        remoteRanges.forEach(rangeSubscriber);
         if (hasDiverged) {
             divergenceListener.run();
         }
     }
 
     /** Ignores a part of another range, which a worker that has moved to this group still gets from its former children. */
-    public void acceptMessage(OutputMessage message) {
+    public void acceptMessage(Address source, OutputMessage message) {
         for (GroupRange range : remoteRanges) {
-            if (range.head() == message.headGroup()) {
-                acceptPart(message.headGroup(), message.output());
+            if (range.head() != message.headGroup()) {
+                continue;
+            }
+            if (message.isDigest()) {
+                acceptDigest(source, range, message.output());
+            } else {
+                acceptPart(range.head(), message.output());
             }
         }
+    }
+
+    private void subscribeToRange(Layout layout, Subscription subscription, GroupRange range) {
+        List<Address> replicas = layout.getReplicas(range.head());
+        Address deltaSender = deltaSendersByHead.compute(
+                range.head(),
+                (_, current) -> current != null && replicas.contains(current)
+                        ? current
+                        : replicas.get(messenger.getEnvironment().getRandom().nextInt(replicas.size())));
+        for (Address replica : replicas) {
+            boolean sendsDeltas = layout.getGroupCount() <= GroupTree.FAN_OUT || replica.equals(deltaSender);
+            messenger.send(
+                    replica, Subscription.TYPE, subscription.withRange(range, sendsDeltas ? emittedTimestamp : null));
+        }
+    }
+
+    private void acceptDigest(Address source, GroupRange range, CompletedTimestamp digest) {
+        compareChecksum(range.head(), digest);
+        if (isMissing(range, digest.timestamp())) {
+            messenger.getEnvironment().getScheduler().schedule(SENDER_SWITCH_DELAY, () -> {
+                if (isMissing(range, digest.timestamp())) {
+                    deltaSendersByHead.put(range.head(), source);
+                    rangeSubscriber.accept(range);
+                }
+            });
+        }
+    }
+
+    private boolean isMissing(GroupRange range, long timestamp) {
+        return timestamp > emittedTimestamp
+                && !incompleteParts.getOrDefault(timestamp, Map.of()).containsKey(range.head());
     }
 
     void acceptPart(int headGroup, CompletedTimestamp part) {
