@@ -55,18 +55,17 @@ final class BlobFormat {
         return HEADER_BYTES + sizeBytes + CHECKSUM_BYTES * Math.ceilDiv(sizeBytes, BLOCK_BYTES);
     }
 
-    static byte[] encodeRecord(BlobId blob, byte[] data) {
-        ByteBuffer record = ByteBuffer.allocate(getRecordBytes(data.length));
+    static void writeRecord(BlobId blob, byte[] data, ByteBuffer record) {
+        int headerOffset = record.arrayOffset() + record.position();
         record.putInt(FORMAT_TAG)
                 .putLong(blob.createdUptimeMillis())
                 .putLong(blob.uniqueId())
                 .putInt(data.length);
-        record.putInt(computeChecksum(record.array(), 0, record.position()));
+        record.putInt(computeChecksum(record.array(), headerOffset, HEADER_BYTES - CHECKSUM_BYTES));
         for (int start = 0; start < data.length; start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, data.length - start);
             record.put(data, start, length).putInt(computeBlockChecksum(blob, start, data, start, length));
         }
-        return record.array();
     }
 
     /**

@@ -3,6 +3,8 @@ package dev.lockstep.log.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.LogClient;
 import dev.lockstep.log.LogProtocol;
 import dev.lockstep.log.LogProtocol.InventoryRequest;
 import dev.lockstep.log.LogProtocol.InventoryResponse;
@@ -24,7 +26,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Copies this node's blobs to those of their owners that lack them, under one version of the membership view.
@@ -36,7 +37,7 @@ import java.util.stream.Stream;
 final class Repairer {
     private static final int BATCH_SIZE = 512;
     private static final int MAX_QUEUED_COUNT_PER_CALL = 16_384;
-    private static final int CONCURRENT_COPY_COUNT = 4;
+    private static final long COPY_WINDOW_BYTES = 2 << 20;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** The blobs that one owner has not confirmed yet. Each owner has its own, so a dead one blocks no other. */
@@ -128,24 +129,28 @@ final class Repairer {
                 confirmCopy(blob, owner);
             }
         }
-        Iterator<BlobId> remaining = missingBlobs.iterator();
-        return CompletableFuture.allOf(Stream.generate(() -> copyBlobs(owner, remaining))
-                        .limit(CONCURRENT_COPY_COUNT)
-                        .toArray(CompletableFuture[]::new))
-                .thenApply(_ -> isSameView);
+        return copyBlobs(owner, missingBlobs.iterator()).thenApply(_ -> isSameView);
     }
 
+    /** Sends a window of blobs at a time, so that small ones share the owner's fsync. */
     private CompletableFuture<Void> copyBlobs(Address owner, Iterator<BlobId> blobs) {
         if (!blobs.hasNext() || isOutdated()) {
             return completedFuture(null);
         }
-        BlobId blob = blobs.next();
-        return store.readBlob(blob)
-                .thenCompose(data -> messenger.call(
-                        owner,
-                        LogProtocol.getWriteType(Lane.BULK),
-                        new WriteRequest(blob, data.orElseThrow()),
-                        TIMEOUT))
+        List<CompletableFuture<?>> copies = new ArrayList<>();
+        for (long sizeBytes = 0; blobs.hasNext() && sizeBytes < COPY_WINDOW_BYTES; ) {
+            BlobId blob = blobs.next();
+            sizeBytes += store.getSliceBytes(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES));
+            copies.add(store.readBlob(blob)
+                    .thenCompose(data -> data.isEmpty()
+                            ? completedFuture(null)
+                            : messenger.call(
+                                    owner,
+                                    LogProtocol.getWriteType(Lane.BULK),
+                                    new WriteRequest(blob, data.get()),
+                                    TIMEOUT)));
+        }
+        return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> copyBlobs(owner, blobs));
     }
 

@@ -6,7 +6,9 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.node.BlobFormat.Location;
+import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,16 +84,17 @@ final class SegmentWriter {
         queuedBytes = 0;
         isSyncing = true;
         List<Location> locations = new ArrayList<>();
-        List<CompletableFuture<Void>> operations = new ArrayList<>();
+        long groupOffset = target.getSizeBytes();
         for (Append append : group) {
-            byte[] record = BlobFormat.encodeRecord(append.blob(), append.data());
-            long offset = target.allocateBytes(record.length);
+            long offset = target.allocateBytes(BlobFormat.getRecordBytes(append.data().length));
             locations.add(new Location(append.blob(), offset, append.data().length));
-            operations.add(environment.getDisk().write(target.getName(), offset, record));
         }
-        operations.add(environment.getDisk().sync(target.getName()));
+        ByteBuffer records = ByteBuffer.allocate(Math.toIntExact(target.getSizeBytes() - groupOffset));
+        group.forEach(append -> BlobFormat.writeRecord(append.blob(), append.data(), records));
+        Disk disk = environment.getDisk();
         environment.whenComplete(
-                CompletableFuture.allOf(operations.toArray(CompletableFuture[]::new)),
+                CompletableFuture.allOf(
+                        disk.write(target.getName(), groupOffset, records.array()), disk.sync(target.getName())),
                 _ -> finishGroup(target, group, locations),
                 failure -> failGroup(target, group, failure));
     }

@@ -129,15 +129,16 @@ class LogNodeTest {
     }
 
     @Test
-    void refillsAnEmptyDisk() {
+    void refillsASlowEmptyDiskWithFewFsyncs() {
         List<BlobId> blobs = writeBlobs(1_500, 100);
         simulation.runFor(Duration.ofSeconds(5));
         machines.getFirst().kill();
         machines.getFirst().getDisk().wipe();
+        machines.getFirst().getDisk().setLatency(Duration.ofMillis(20));
 
         restartMachine(machines.getFirst());
 
-        simulation.runUntil(() -> nodes[0].getBlobCount() == blobs.size(), TIMEOUT);
+        simulation.runUntil(() -> nodes[0].getBlobCount() == blobs.size(), Duration.ofSeconds(4));
     }
 
     @Test
