@@ -29,5 +29,8 @@ failover, all within a few hundred milliseconds. One composite fault that arrang
 The exchange bug needed a cluster with several hops, which only 1 seed in 100 had. A sweep of only such clusters then
 found the same mistake in the output tree, so that sweep is now a test of its own.
 
-One check was wrong: it required every worker to serve or be a spare at the end, but a former straggler is kept out of the
-groups for 10 minutes by design. It now accepts a straggler that is in no group.
+The final check on the workers was wrong twice. First, it required every worker to serve or be a spare at the end, but a former straggler is kept out of the
+groups for 10 minutes by design. It now accepts a straggler that is in no group. Second, it required that no change of the
+group count be pending, while the workload's DDL restarted every such change; it passed only by looking between two attempts. That
+also showed that no run ever switched layouts. `RescalingSimulationTest` now stops the DDL, aims its faults at the switch, and
+requires the change to finish.

@@ -75,6 +75,18 @@ final class ClusterOperator {
                 Math.max(0, switchMillis - simulation.getWallMillis() + random.nextInt(-1_500, 2_000))));
     }
 
+    /** Waits until a change of the group count that is under way has switched layouts. There must be no more DDL. */
+    void waitUntilRescaled() {
+        if (workerStatus.pendingGroupCount() != null) {
+            simulation.runFor(Duration.ofMillis(StateStore.HISTORY_MILLIS));
+        }
+        Scenario.waitUntil(
+                simulation,
+                Invariant.RECOVERY,
+                "the layouts to switch",
+                () -> workerStatus.pendingGroupCount() == null);
+    }
+
     private void resizeRole(NodeRole role) {
         List<SimulatedNode> nodes = cluster.getNodes(role);
         Address leaving = nodes.get(random.nextInt(nodes.size())).getAddress();

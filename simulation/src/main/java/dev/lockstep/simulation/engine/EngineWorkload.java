@@ -111,21 +111,29 @@ public final class EngineWorkload implements Workload {
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
-        Scenario.waitUntil(simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersSettled);
+        Scenario.waitUntil(
+                simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersRecovered);
+        if (shape.resizing() == EngineShape.Resizing.SWITCHING_LAYOUTS_AT_FIRST_FAULTS) {
+            schemaChanger.setSuspended(true);
+            operator.waitUntilRescaled();
+        }
     }
 
-    private boolean areWorkersSettled() {
+    /** A change of the group count may still be under way, because the workload's DDL keeps restarting it. */
+    private boolean areWorkersRecovered() {
         WorkerClusterStatus status = operator.getWorkerStatus();
+        boolean isRescaling = status.pendingGroupCount() != null;
         return status.isServing()
-                && status.pendingGroupCount() == null
                 && cluster.getNodes(NodeRole.WORKER).stream()
                         .map(node -> status.findWorker(node.getAddress()))
                         .allMatch(worker -> worker != null
                                 && switch (worker.state()) {
                                     case SERVING, SPARE, DRAINED -> true;
+                                    case DRAINING -> isRescaling;
+                                    case CATCHING_UP -> isRescaling && worker.replicaGroup() == null;
                                     // A former straggler is kept out of the groups for minutes.
                                     case STRAGGLING -> worker.replicaGroup() == null;
-                                    default -> false;
+                                    case RESTORING, UNRESPONSIVE -> false;
                                 });
     }
 
