@@ -39,3 +39,8 @@ Random plans of all operators on two replicas, with payloads taken from either, 
 with nested-loop evaluation at every timestamp. The test passed on its first run, which was suspicious, and it did miss two
 bugs that other tests found: an ad hoc `count(*)` returned its empty row and the retraction of it, and a combine let
 rows of weight 0 through. Both were outside what it compared: queries, and rows without effect.
+
+6,000 further seeds pass. Of six planted bugs, the default 120 seeds caught three: a gate that is one range early, a window
+range that is one row short, and an extremum that is never rescanned. The other three need larger groups or a rarer plan: a
+late refill of the top-k reserve, an interval search that starts too late, and joins that get a table's chunk in the wrong
+order. `ShardTest` catches each of those; the test for the last was added because nothing else did.

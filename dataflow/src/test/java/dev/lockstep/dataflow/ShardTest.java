@@ -239,6 +239,30 @@ final class ShardTest {
         }
     }
 
+    @Test
+    void chainedJoinsOnOneTableCountEachPairOnce() {
+        PhysicalPlan plan = createPlan(builder -> {
+            Operator.Join join = new Operator.Join(
+                    JoinKind.INNER,
+                    List.of(0),
+                    List.of(0),
+                    Expressions.TRUE,
+                    List.of(0, 1),
+                    Operator.RightAccess.TABLE);
+            PhysicalNode others = builder.addScan(OTHERS, List.of(0));
+            PhysicalNode joined = builder.add(join, builder.add(join, scanByKey(builder, FACTS), others), others);
+            builder.add(createSink(JOIN_VIEW, List.of(number(0), number(1)), List.of(), false), joined);
+        });
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 2), random)) {
+            insertRows(FACTS, 0, 2, id -> 5);
+            step(engine, plan);
+            insertRows(OTHERS, 5, 6, id -> 0);
+            step(engine, null);
+            assertThat(engine.readView(JOIN_VIEW, timestamp, pool))
+                    .containsExactlyInAnyOrder(List.of(5L, 0L), List.of(5L, 1L));
+        }
+    }
+
     /** {@code -Dlockstep.transactionRows=2000000} with a small heap shows that memory stays bounded. */
     @Test
     void largeTransactionHasTheSameChecksumAtAnyShardCount() {
