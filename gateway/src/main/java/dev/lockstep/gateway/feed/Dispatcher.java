@@ -4,17 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,15 +33,16 @@ final class Dispatcher {
     private static final int HISTORY_PAGE_BYTES = 8 << 20;
     private static final int MAX_INLINE_TIMESTAMP_COUNT = 3;
     /** A reconnection storm is collected until it pauses, so that it shares one pass over history. */
-    private static final long GATHER_QUIET_MILLIS = 60;
+    private static final long GATHER_QUIET_MILLIS = 150;
 
-    private static final long MAX_GATHER_MILLIS = 800;
+    private static final long MAX_GATHER_MILLIS = 2000;
 
     private final FeedContext context;
     private final BiConsumer<Subscriber, Runnable> writabilityWaiter;
     private final RecentHistory recentHistory = new RecentHistory();
     private final Backlog nearBacklog;
     private final Backlog farBacklog;
+    private final Executor gapExecutor;
     /** Groups that can do nothing before the next live timestamp. */
     private final List<CatchUp> idleGroups = new ArrayList<>();
 
@@ -47,8 +52,9 @@ final class Dispatcher {
         this.context = context;
         this.writabilityWaiter = writabilityWaiter;
         this.live = createFanOut(0);
-        this.nearBacklog = new Backlog(0, "feed-near-0", "feed-near-1");
-        this.farBacklog = new Backlog(GATHER_QUIET_MILLIS, "feed-history-0", "feed-history-1", "feed-history-2");
+        this.nearBacklog = new Backlog(0, "feed-near", 1);
+        this.gapExecutor = nearBacklog.freeSlots.getFirst().getFirst();
+        this.farBacklog = new Backlog(GATHER_QUIET_MILLIS, "feed-history", 2);
     }
 
     /** Continues a subscriber's feed from its cursor. */
@@ -62,7 +68,7 @@ final class Dispatcher {
                 || !RecentHistory.coversViews(completed, live.getViewIds())) {
             // The live stream has skipped something, so its subscribers read that from history.
             if (!live.isEmpty()) {
-                idleGroups.add(new CatchUp(live, nearBacklog.executors.getFirst(), () -> {}));
+                idleGroups.add(new CatchUp(List.of(live), List.of(gapExecutor), () -> {}));
             }
             live = createFanOut(completed.previousTimestamp());
         }
@@ -82,21 +88,21 @@ final class Dispatcher {
                         .execute(() -> writabilityWaiter.accept(subscriber, () -> addSubscriber(subscriber))));
     }
 
-    /** Subscribers that wait for one of a fixed set of threads. */
+    /** Subscribers that wait for one of a fixed number of slots, each of which has two threads. */
     private final class Backlog {
-        final List<Executor> executors;
-        final Deque<Executor> freeExecutors;
+        final Deque<List<Executor>> freeSlots = new ArrayDeque<>();
         final List<Subscriber> waiting = new ArrayList<>();
         final long quietMillis;
         long firstArrivalMillis;
         long lastArrivalMillis;
 
-        Backlog(long quietMillis, String... threadNames) {
+        Backlog(long quietMillis, String threadName, int slotCount) {
             this.quietMillis = quietMillis;
-            this.executors = Arrays.stream(threadNames)
-                    .map(context.environment()::createComputeExecutor)
-                    .toList();
-            this.freeExecutors = new ArrayDeque<>(executors);
+            for (int index = 0; index < slotCount; index++) {
+                freeSlots.add(IntStream.of(2 * index, 2 * index + 1)
+                        .mapToObj(number -> context.environment().createComputeExecutor(threadName + "-" + number))
+                        .toList());
+            }
         }
 
         void addSubscriber(Subscriber subscriber) {
@@ -109,30 +115,30 @@ final class Dispatcher {
             long nowMillis = context.getMonotonicMillis();
             boolean isGathered =
                     nowMillis - lastArrivalMillis >= quietMillis || nowMillis - firstArrivalMillis >= MAX_GATHER_MILLIS;
-            while (isGathered && !waiting.isEmpty() && !freeExecutors.isEmpty()) {
-                Executor executor = freeExecutors.remove();
+            while (isGathered && !waiting.isEmpty() && !freeSlots.isEmpty()) {
+                List<Executor> slot = freeSlots.remove();
                 List<Subscriber> group = takeGroup();
-                FanOut fanOut = createFanOut(group.stream()
+                long position = group.stream()
                         .mapToLong(Subscriber::getStartTimestamp)
                         .min()
-                        .orElseThrow());
-                CatchUp catchUp = new CatchUp(fanOut, executor, () -> freeExecutors.add(executor));
-                catchUp.runInBackground(() -> group.forEach(fanOut::addSubscriber));
+                        .orElseThrow();
+                // Subscribers that merge timestamps get a fan-out of their own, which applies many timestamps at once.
+                FanOut merging = createFanOut(position);
+                FanOut other = createFanOut(position);
+                new CatchUp(List.of(merging, other), slot, () -> freeSlots.add(slot))
+                        .runInBackground(fanOut -> group.stream()
+                                .filter(subscriber ->
+                                        (subscriber.request.minIntervalMillis() > 0) == (fanOut == merging))
+                                .forEach(fanOut::addSubscriber));
             }
         }
 
-        /**
-         * Takes the longest-waiting subscriber and all that are within a factor of about two of its lag. Subscribers
-         * that merge timestamps form their own groups, which can apply many timestamps at once.
-         */
+        /** Takes the longest-waiting subscriber and all that are within a factor of about two of its lag. */
         private List<Subscriber> takeGroup() {
             long lagMillis = getLagMillis(waiting.getFirst());
-            boolean isMerging = waiting.getFirst().request.minIntervalMillis() > 0;
             Map<Boolean, List<Subscriber>> partition = waiting.stream()
-                    .collect(Collectors.partitioningBy(
-                            subscriber -> (subscriber.request.minIntervalMillis() > 0) == isMerging
-                                    && getLagMillis(subscriber) <= 2 * lagMillis
-                                    && 2 * getLagMillis(subscriber) >= lagMillis));
+                    .collect(Collectors.partitioningBy(subscriber ->
+                            getLagMillis(subscriber) <= 2 * lagMillis && 2 * getLagMillis(subscriber) >= lagMillis));
             waiting.clear();
             waiting.addAll(requireNonNull(partition.get(false)));
             return requireNonNull(partition.get(true));
@@ -143,72 +149,94 @@ final class Dispatcher {
         }
     }
 
-    /** A group on its way to the live position, which it never passes. */
+    /** Fan-outs with one position that share each read of history, on their way to the live position but never past it. */
     private final class CatchUp {
-        private final FanOut fanOut;
-        private final Executor executor;
+        private final List<FanOut> fanOuts;
+        private final List<Executor> executors;
         private final Runnable finishHandler;
         private final long startPosition;
         private final long startMillis = context.getMonotonicMillis();
         private long historyBytes;
         private @Nullable CompletableFuture<List<CompletedTimestamp>> prefetchedPage;
 
-        CatchUp(FanOut fanOut, Executor executor, Runnable finishHandler) {
-            this.fanOut = fanOut;
-            this.executor = executor;
+        CatchUp(List<FanOut> fanOuts, List<Executor> executors, Runnable finishHandler) {
+            this.fanOuts = fanOuts;
+            this.executors = executors;
             this.finishHandler = finishHandler;
-            this.startPosition = fanOut.getPosition();
+            this.startPosition = getPosition();
         }
 
-        void runInBackground(Runnable task) {
-            executor.execute(() -> {
-                task.run();
-                context.liveExecutor().execute(this::advance);
-            });
+        void runInBackground(Consumer<FanOut> task) {
+            AtomicInteger runningCount = new AtomicInteger(fanOuts.size());
+            for (int index = 0; index < fanOuts.size(); index++) {
+                FanOut fanOut = fanOuts.get(index);
+                executors.get(index).execute(() -> {
+                    task.accept(fanOut);
+                    if (runningCount.decrementAndGet() == 0) {
+                        context.liveExecutor().execute(this::advance);
+                    }
+                });
+            }
         }
 
         void advance() {
-            if (fanOut.isEmpty()) {
+            if (fanOuts.stream().allMatch(FanOut::isEmpty)) {
                 finishHandler.run();
-            } else if (fanOut.getPosition() < live.getPosition()) {
+            } else if (getPosition() < live.getPosition()) {
                 applyMissingTimestamps();
-            } else if (recentHistory.isLive(fanOut.getViewIds())) {
+            } else if (recentHistory.isLive(getViewIds())) {
                 logCompletion();
-                live.absorb(fanOut);
+                fanOuts.forEach(live::absorb);
                 finishHandler.run();
             } else {
                 idleGroups.add(this);
             }
         }
 
+        private long getPosition() {
+            return fanOuts.getFirst().getPosition();
+        }
+
+        private IntSet getViewIds() {
+            IntSet viewIds = new IntOpenHashSet();
+            fanOuts.forEach(fanOut -> viewIds.addAll(fanOut.getViewIds()));
+            return viewIds;
+        }
+
+        private List<Subscriber> getSubscribers() {
+            return fanOuts.stream()
+                    .flatMap(fanOut -> fanOut.getSubscribers().stream())
+                    .toList();
+        }
+
         private void logCompletion() {
             if (historyBytes > HISTORY_PAGE_BYTES) {
                 LOGGER.info(
                         "Caught up subscriberCount={} over historyMillis={}: sizeBytes={}, durationMillis={}",
-                        fanOut.getSubscribers().size(),
-                        fanOut.getPosition() - startPosition,
+                        getSubscribers().size(),
+                        getPosition() - startPosition,
                         historyBytes,
                         context.getMonotonicMillis() - startMillis);
             }
         }
 
         private void applyMissingTimestamps() {
-            List<CompletedTimestamp> recent = recentHistory.findTimestamps(fanOut.getPosition(), fanOut.getViewIds());
+            List<CompletedTimestamp> recent = recentHistory.findTimestamps(getPosition(), getViewIds());
             CompletableFuture<List<CompletedTimestamp>> page = prefetchedPage;
             prefetchedPage = null;
             if (recent == null) {
                 context.whenComplete(
-                        page != null ? page : readPage(fanOut.getPosition()), this::handlePage, this::handleFailure);
+                        page != null ? page : readPage(getPosition()), this::handlePage, this::handleFailure);
             } else if (recent.size() <= MAX_INLINE_TIMESTAMP_COUNT) {
-                applyTimestamps(recent);
+                fanOuts.forEach(fanOut -> fanOut.applyTimestamps(recent, false));
                 advance();
             } else {
-                runInBackground(() -> applyTimestamps(recent));
+                runInBackground(fanOut -> fanOut.applyTimestamps(recent, false));
             }
         }
 
         private CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp) {
-            return context.source().readHistory(new TreeSet<>(fanOut.getViewIds()), afterTimestamp, HISTORY_PAGE_BYTES);
+            return context.source().readHistory(new TreeSet<>(getViewIds()), afterTimestamp, HISTORY_PAGE_BYTES);
         }
 
         private void handlePage(List<CompletedTimestamp> page) {
@@ -225,19 +253,7 @@ final class Dispatcher {
             historyBytes += published.stream()
                     .mapToLong(CompletedTimestamp::getSizeBytes)
                     .sum();
-            runInBackground(() -> applyTimestamps(published));
-        }
-
-        private void applyTimestamps(List<CompletedTimestamp> timestamps) {
-            long position = fanOut.getPosition();
-            for (CompletedTimestamp completed : timestamps) {
-                if (completed.previousTimestamp() > position || completed.timestamp() <= position) {
-                    throw new IllegalStateException("timestamp=%d with previousTimestamp=%d does not follow position=%d"
-                            .formatted(completed.timestamp(), completed.previousTimestamp(), position));
-                }
-                position = completed.timestamp();
-            }
-            fanOut.applyTimestamps(timestamps, false);
+            runInBackground(fanOut -> fanOut.applyTimestamps(published, false));
         }
 
         /** A refusal may concern one view or one cursor only, so each subscriber then finds out for itself. */
@@ -246,7 +262,7 @@ final class Dispatcher {
                 idleGroups.add(this);
                 return;
             }
-            for (Subscriber subscriber : fanOut.getSubscribers()) {
+            for (Subscriber subscriber : getSubscribers()) {
                 context.whenComplete(
                         context.source().readHistory(subscriber.getViewIds(), subscriber.getStartTimestamp(), 1),
                         _ -> addSubscriber(subscriber),

@@ -107,6 +107,8 @@ final class FanOut {
         int start = 0;
         for (int index = 0; index < timestamps.size(); index++) {
             CompletedTimestamp completed = timestamps.get(index);
+            checkSuccessor(
+                    completed, index == 0 ? position : timestamps.get(index - 1).timestamp());
             if (index + 1 == timestamps.size()
                     || !timestamps.get(index + 1).errors().equals(completed.errors())
                     || cohortsByInterval.values().stream()
@@ -114,6 +116,13 @@ final class FanOut {
                 applyRun(timestamps.subList(start, index + 1), isLive);
                 start = index + 1;
             }
+        }
+    }
+
+    private static void checkSuccessor(CompletedTimestamp completed, long previous) {
+        if (completed.previousTimestamp() > previous || completed.timestamp() <= previous) {
+            throw new IllegalStateException("timestamp=%d with previousTimestamp=%d does not follow %d"
+                    .formatted(completed.timestamp(), completed.previousTimestamp(), previous));
         }
     }
 
