@@ -1,5 +1,7 @@
 package dev.lockstep.server;
 
+import dev.lockstep.connectors.ConnectorSupervisor;
+import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.server.GatewayOptions;
 import dev.lockstep.gateway.server.GatewayServer;
@@ -18,9 +20,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 
-/** Starts a gateway's core and the servers on its three client ports. */
+/** Starts a gateway's core, its connectors and the servers on its three client ports. */
 final class GatewayAssembly {
-    private record Components(Gateway gateway, NodeMetrics metrics) {}
+    private record Components(Gateway gateway, WorkerClient workers, NodeMetrics metrics) {}
 
     private GatewayAssembly() {}
 
@@ -36,16 +38,18 @@ final class GatewayAssembly {
                 .callOnEventLoop(() -> {
                     Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                     SequencerClient sequencer = new SequencerClient(messenger, sequencers, descriptor);
+                    WorkerClient workers = new WorkerClient(messenger, sequencer);
                     return new Components(
                             new Gateway(
                                     environment,
                                     sequencer,
-                                    new WorkerClient(messenger, sequencer),
-                                    settings.initialPassword()),
+                                    workers, settings.initialPassword()), workers,
                             new NodeMetrics(messenger, sequencer, metrics));
                 })
                 .join();
         Gateway gateway = components.gateway();
+        ConnectorSupervisor.start(
+                new GatewayAccess(environment, gateway, components.workers().getCoordinator()), descriptor.name());
         SslContext sslContext =
                 options.certificates() == null ? null : options.certificates().createPublicServerContext();
         // The HTTP port opens last, because its health check stands for all three.

@@ -23,6 +23,8 @@ public final class Catalog {
     /** The read-only system table. Lookups find it in every catalog, but the lists of relations omit it. */
     public static final CatalogTable MISSED_UPDATES = CatalogTable.of(TableDefinition.MISSED_UPDATES);
 
+    static final String SYSTEM_PREFIX = "lockstep.";
+
     private final long version;
     private final int nextId;
     private final ImmutableMap<Integer, CatalogRelation> relationsById;
@@ -126,7 +128,7 @@ public final class Catalog {
 
     /** Returns the table as {@link #getTable(String)} does, but refuses a system table. */
     public CatalogTable getWritableTable(String name) {
-        if (name.equals(MISSED_UPDATES.name())) {
+        if (name.startsWith(SYSTEM_PREFIX) && findRelation(name) != null) {
             throw LockstepException.format(ErrorCode.WRONG_OBJECT_TYPE, "system table \"%s\" is read-only", name);
         }
         return getTable(name);

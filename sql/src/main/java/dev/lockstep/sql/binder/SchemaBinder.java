@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
@@ -198,16 +199,20 @@ final class SchemaBinder {
                 .toList();
         CatalogConnector.Direction direction =
                 isSource ? CatalogConnector.Direction.SOURCE : CatalogConnector.Direction.SINK;
+        if (relationIds.isEmpty()) {
+            throw new LockstepException(ErrorCode.SYNTAX_ERROR, "CREATE SOURCE needs INTO and the tables to write");
+        }
+        Catalog extended = ConnectorTable.addMissingTables(catalog);
         return createChange(
                 commandTag,
-                catalog.buildNextVersion()
+                extended.buildNextVersion()
                         .putConnector(new CatalogConnector(
-                                catalog.getNextId(),
+                                extended.getNextId(),
                                 create.name(),
                                 direction,
                                 create.system(),
                                 relationIds,
-                                create.options())));
+                                ConnectorOptions.bindOptions(direction, create.system(), create.options()))));
     }
 
     private static Statement skipExisting(String commandTag, boolean ifNotExists, ErrorCode code, String description) {

@@ -24,7 +24,7 @@ class CatalogChangeTest {
             CREATE MATERIALIZED VIEW summary WITH (history_retention = '1 hour') AS
                 SELECT a.id, string_agg(b.s::text, ',' ORDER BY b.id) FROM recent a FULL JOIN recent b USING (id) GROUP BY ROLLUP (1)
                 UNION ALL (VALUES (1, 'x')) LIMIT 5;
-            CREATE SINK downstream FROM summary INTO postgres WITH (password = 'sink password')""");
+            CREATE SINK downstream FROM summary INTO postgres WITH (host = localhost, database = d, user = u, password = 'sink password')""");
 
     @Test
     void encodesAndDecodesEveryObject() {
@@ -57,9 +57,29 @@ class CatalogChangeTest {
         catalog.execute("DROP TABLE events CASCADE; DROP VIEW IF EXISTS recent; CREATE TABLE events (id int)");
 
         assertThat(catalog.getCatalog().getRelations())
+                .filteredOn(relation -> !relation.name().startsWith("lockstep."))
                 .extracting(CatalogRelation::id)
                 .containsExactly(nextId);
         assertThat(catalog.getCatalog().getConnectors()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            CREATE SOURCE s FROM kafka WITH (topic = t) => needs INTO
+            CREATE SOURCE s FROM kafka INTO events WITH (topic = t) => "bootstrap_servers" is required
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'secret') => a list of host:port
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, on_error = secret) => one of stop, reject
+            CREATE SOURCE s FROM postgres INTO events WITH (host = h, database = d, user = u) => "publication" is required
+            CREATE SINK s FROM summary INTO postgres WITH (host = 'h/d?password=secret') => one host name
+            CREATE SINK s FROM summary INTO postgres WITH (host = h, port = 65536) => must be in [1, 65535]
+            CREATE SINK s FROM summary INTO postgres WITH (host = h, database = d, user = u, pasword = secret) => "pasword"
+            DELETE FROM lockstep.source_positions => read-only
+            DROP TABLE lockstep.connectors => read-only
+            """)
+    void refusesInvalidConnectorStatement(String text, String expectedMessage) {
+        assertThatThrownBy(() -> catalog.execute(text))
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContaining("secret");
     }
 
     @Test

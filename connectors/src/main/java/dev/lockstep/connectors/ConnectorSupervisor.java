@@ -1,0 +1,113 @@
+package dev.lockstep.connectors;
+
+import dev.lockstep.connectors.kafka.KafkaSource;
+import dev.lockstep.connectors.postgres.sink.PostgresSink;
+import dev.lockstep.connectors.postgres.source.PostgresSource;
+import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.connectors.runtime.Connector;
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorTask;
+import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.ConnectorTable;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which of the catalog's connectors this gateway runs. A gateway runs a connector while the connector's status
+ * row names it, and claims a connector whose row is absent or no longer renewed. That lease only avoids duplicate
+ * work: every connector is correct while several gateways run it.
+ */
+public final class ConnectorSupervisor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectorSupervisor.class);
+    private static final Duration INTERVAL = Duration.ofMillis(500);
+    private static final long LEASE_MILLIS = 4000;
+
+    private final GatewayAccess cluster;
+    private final String gatewayName;
+    private final StatusTable statusTable;
+    private final Map<Integer, ConnectorTask> tasksById = new HashMap<>();
+
+    /** A catalog version that has neither connectors nor remains of dropped ones. */
+    private long idleCatalogVersion;
+
+    private ConnectorSupervisor(GatewayAccess cluster, String gatewayName) {
+        this.cluster = cluster;
+        this.gatewayName = gatewayName;
+        this.statusTable = new StatusTable(cluster, gatewayName);
+    }
+
+    /** Supervises on a daemon thread for the life of the process. */
+    public static void start(GatewayAccess cluster, String gatewayName) {
+        ConnectorSupervisor supervisor = new ConnectorSupervisor(cluster, gatewayName);
+        Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("connectors").daemon().factory())
+                .scheduleWithFixedDelay(supervisor::tryReconcileTasks, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void tryReconcileTasks() {
+        Catalog catalog = cluster.gateway().getCachedCatalog();
+        if (catalog.getVersion() == idleCatalogVersion
+                || catalog.findRelation(ConnectorTable.STATUS.getTableName()) == null) {
+            return;
+        }
+        try {
+            reconcileTasks();
+        } catch (RuntimeException failure) {
+            LOGGER.warn("cannot read or write the status of connectors: {}", failure.toString());
+        }
+    }
+
+    private void reconcileTasks() {
+        StatusTable.Leases leases = statusTable.readLeases();
+        // The catalog is fetched after the leases, so a lease without a connector belongs to a dropped one.
+        Catalog catalog = cluster.fetchCatalog();
+        Map<Integer, CatalogConnector> connectors = new HashMap<>();
+        catalog.getConnectors().forEach(connector -> connectors.put(connector.id(), connector));
+        for (int id : Set.copyOf(tasksById.keySet())) {
+            if (!connectors.containsKey(id) || !leases.isHeldBy(id, gatewayName)) {
+                tasksById.remove(id).stop();
+            }
+        }
+        // A dropped source is fenced before any other starts, since that may write the same tables.
+        for (int id : leases.byConnectorId().keySet()) {
+            if (!connectors.containsKey(id)) {
+                SourceWriter.fenceSource(cluster, id);
+                cluster.releaseHistory(id);
+                statusTable.addDeletion(id);
+            }
+        }
+        connectors.values().forEach(connector -> superviseConnector(connector, leases));
+        statusTable.commitChanges();
+        if (connectors.isEmpty() && leases.byConnectorId().isEmpty()) {
+            idleCatalogVersion = catalog.getVersion();
+        }
+    }
+
+    private void superviseConnector(CatalogConnector connector, StatusTable.Leases leases) {
+        if (leases.isHeldBy(connector.id(), gatewayName)) {
+            ConnectorTask task = tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector));
+            statusTable.addStatus(connector, leases.timestamp(), task.getStatus());
+        } else if (leases.isExpired(connector.id(), LEASE_MILLIS)) {
+            statusTable.addStatus(connector, leases.timestamp(), ConnectorContext.Status.INITIAL);
+        }
+    }
+
+    private ConnectorTask startTask(CatalogConnector definition) {
+        ConnectorContext context = new ConnectorContext(cluster, definition);
+        Connector connector;
+        if (definition.direction() == CatalogConnector.Direction.SINK) {
+            connector = new PostgresSink(context);
+        } else {
+            connector = definition.system().equals("kafka") ? new KafkaSource(context) : new PostgresSource(context);
+        }
+        return ConnectorTask.start(context, connector);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.lockstep.connectors.postgres.sink;
+
+import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.query.feed.FeedEvent;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Applies events in database transactions, each of which starts with a compare-and-set of the cursor. */
+final class SinkWriter {
+    private static final long MAX_BUFFERED_BYTES = 16 << 20;
+
+    private final Connection connection;
+    private final CursorTable cursors;
+    private final List<TargetTable> tables;
+    private long cursor;
+    private boolean isInTransaction;
+
+    /** Creates the missing tables and reads the cursor. A missing table of a running sink causes a new snapshot. */
+    SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views) throws SQLException {
+        this.connection = connection;
+        cursors = new CursorTable(
+                database, connection, views.stream().map(CatalogView::name).toList());
+        tables = views.stream()
+                .map(view -> new TargetTable(connection, database.qualifyName(view.name()), view.columns()))
+                .toList();
+        cursor = cursors.claimTables();
+        for (TargetTable table : tables) {
+            if (table.createIfAbsent()) {
+                cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
+                cursor = CursorTable.NO_CURSOR;
+            }
+        }
+        connection.commit();
+    }
+
+    long getCursor() {
+        return cursor;
+    }
+
+    /** Returns whether a commit would change more than the cursor. */
+    boolean hasChanges() {
+        return isInTransaction || cursor == CursorTable.NO_CURSOR || getBufferedBytes() > 0;
+    }
+
+    void addEvent(FeedEvent event) throws SQLException {
+        for (FeedEvent.Part part : event.parts()) {
+            tables.get(part.viewIndex()).addRows(part.bytes());
+            if (getBufferedBytes() > MAX_BUFFERED_BYTES) {
+                writeChanges();
+            }
+        }
+    }
+
+    void commitChanges(long timestamp) throws SQLException {
+        writeChanges();
+        commitCursor(timestamp);
+    }
+
+    /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
+    void resetCursor() throws SQLException {
+        connection.rollback();
+        commitCursor(CursorTable.NO_CURSOR);
+    }
+
+    private void commitCursor(long timestamp) throws SQLException {
+        cursors.compareAndSet(cursor, timestamp);
+        connection.commit();
+        cursor = timestamp;
+        isInTransaction = false;
+    }
+
+    private void writeChanges() throws SQLException {
+        boolean isFirstWrite = !isInTransaction;
+        if (isFirstWrite) {
+            cursors.compareAndSet(cursor, cursor);
+            isInTransaction = true;
+        }
+        for (TargetTable table : tables) {
+            if (isFirstWrite && cursor == CursorTable.NO_CURSOR) {
+                table.deleteAllRows();
+            }
+            table.writeChanges();
+        }
+    }
+
+    private long getBufferedBytes() {
+        return tables.stream().mapToLong(TargetTable::getBufferedBytes).sum();
+    }
+}

@@ -1,0 +1,82 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
+
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.catalog.CatalogTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Checks in PostgreSQL's catalog that the publication delivers every change of the source's tables. */
+record Publication(ConnectorContext context, Connection connection) {
+    /** Row filters and column lists are read through JSON, because the view lacks them before PostgreSQL 15. */
+    private static final String TABLE_QUERY = """
+            SELECT c.oid, c.relkind = 'p'
+            FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
+                JOIN pg_namespace n ON n.nspname = t.schemaname
+                JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
+            WHERE pubname = ? AND t.schemaname = ? AND t.tablename = ?
+                AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND to_jsonb(t) ->> 'rowfilter' IS NULL""";
+
+    private static final String COLUMN_QUERY = """
+            SELECT attname, atttypid, atttypmod, EXISTS (
+                SELECT FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid
+                WHERE i.indrelid = attrelid AND indimmediate AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])
+                    AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)
+            FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''""";
+
+    record PublishedTable(long oid, boolean isPartitioned) {}
+
+    List<TableDefinition> getTables() {
+        return context.getRelations(CatalogTable.class).stream()
+                .map(CatalogTable::definition)
+                .toList();
+    }
+
+    PublishedTable findTable(TableDefinition table) throws SQLException {
+        String name = context.getOption("publication");
+        String schema = context.getOption("schema");
+        List<PublishedTable> tables = queryRows(
+                connection,
+                TABLE_QUERY,
+                row -> new PublishedTable(row.getLong(1), row.getBoolean(2)),
+                name,
+                schema,
+                table.name());
+        if (tables.isEmpty()) {
+            throw ConnectorException.createPermanent(
+                    "publication \"%s\" must exist and publish every insert, update, delete and truncate of \"%s\".\"%s\"",
+                    name, schema, table.name());
+        }
+        return tables.getFirst();
+    }
+
+    /** A table's primary key must be the whole key of the source table, or distinct source rows would collide. */
+    TableMapping mapColumns(TableDefinition table, long oid) throws SQLException {
+        List<SourceColumn> columns = queryRows(
+                connection,
+                COLUMN_QUERY,
+                row -> new SourceColumn(row.getString(1), (int) row.getLong(2), row.getInt(3), row.getBoolean(4)),
+                oid);
+        TableMapping mapping = new TableMapping(table, columns);
+        long keyColumnCount = columns.stream().filter(SourceColumn::isKey).count();
+        if (table.hasPrimaryKey() && keyColumnCount != table.primaryKey().size()) {
+            throw TableMapping.createSchemaError(table, "has more key columns than the table in Lockstep");
+        }
+        return mapping;
+    }
+
+    /** Detects the changes that the stream does not announce, such as a dropped or unpublished table. */
+    void checkUnchanged(Positions positions) throws SQLException {
+        for (TableDefinition table : getTables()) {
+            long oid = findTable(table).oid();
+            if (oid != positions.getOid(table.name())) {
+                throw TableMapping.createSchemaError(table, "was replaced after the snapshot");
+            }
+            mapColumns(table, oid).checkFingerprint(table, positions);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.connectors.runtime;
+
+import com.google.common.base.Throwables;
+import dev.lockstep.connectors.runtime.ConnectorContext.State;
+import dev.lockstep.core.LockstepException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that repeats a connector's attempts on this gateway. */
+public final class ConnectorTask {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectorTask.class);
+    private static final Duration TRANSIENT_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration PERMANENT_RETRY_DELAY = Duration.ofSeconds(10);
+
+    /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
+    private static final String TRANSIENT_SQL_STATES = "(08|40|53|57|58)...|55006|55P03";
+
+    private final ConnectorContext context;
+    private final Connector connector;
+    private final Thread thread;
+    private volatile boolean isStopped;
+
+    private ConnectorTask(ConnectorContext context, Connector connector) {
+        this.context = context;
+        this.connector = connector;
+        this.thread = Thread.ofPlatform()
+                .name("connector-" + context.getDefinition().name())
+                .daemon()
+                .unstarted(this::runAttempts);
+    }
+
+    public static ConnectorTask start(ConnectorContext context, Connector connector) {
+        ConnectorTask task = new ConnectorTask(context, connector);
+        task.thread.start();
+        return task;
+    }
+
+    public ConnectorContext.Status getStatus() {
+        return context.getStatus();
+    }
+
+    /** Does not wait for the thread, which may be blocked on the external system. */
+    public void stop() {
+        isStopped = true;
+        thread.interrupt();
+    }
+
+    private void runAttempts() {
+        LOGGER.info("{} starts on this gateway", context.getDefinition());
+        try {
+            while (!isStopped) {
+                runAttempt();
+            }
+        } catch (InterruptedException _) {
+            // Only stop() interrupts this thread.
+        }
+        LOGGER.info("{} stops on this gateway", context.getDefinition());
+        if (context.isDropped(context.getCluster().gateway().getCachedCatalog())) {
+            releaseResources();
+        }
+    }
+
+    private void runAttempt() throws InterruptedException {
+        try {
+            connector.runAttempt();
+        } catch (SQLException | RuntimeException failure) {
+            boolean isTransient = isTransient(failure);
+            if (!isStopped && context.reportError(isTransient ? State.RETRYING : State.FAILED, describe(failure))) {
+                LOGGER.warn("{} has failed: {}", context.getDefinition(), getStatus().lastError());
+            }
+            Thread.sleep(isTransient ? TRANSIENT_RETRY_DELAY : PERMANENT_RETRY_DELAY);
+        }
+    }
+
+    private void releaseResources() {
+        Thread.interrupted();
+        try {
+            connector.releaseResources();
+        } catch (SQLException | RuntimeException failure) {
+            LOGGER.warn(
+                    "{} with instance_id={} was dropped, but its replication slot or history hold may remain: {}",
+                    context.getDefinition(),
+                    context.getOption("instance_id"),
+                    context.redactSecrets(describe(failure)));
+        }
+    }
+
+    private static boolean isTransient(Exception failure) {
+        return switch (failure) {
+            case ConnectorException exception -> exception.isTransient();
+            case LockstepException exception -> exception.getCode().isRetryable();
+            case SQLException exception ->
+                Objects.toString(exception.getSQLState(), "").matches(TRANSIENT_SQL_STATES);
+            default -> failure instanceof RetriableException;
+        };
+    }
+
+    private static String describe(Exception failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .map(cause -> Objects.toString(cause.getMessage(), cause.toString()))
+                .distinct()
+                .collect(Collectors.joining(": "));
+    }
+}
