@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
-import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.Drafts;
+import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.util.HashMap;
@@ -45,8 +45,7 @@ final class StatusTable {
         Map<Integer, Lease> leases = new HashMap<>();
         long timestamp = cluster.readRows(
                 "SELECT id, gateway, heartbeat_timestamp FROM " + ConnectorTable.STATUS.getTableName(),
-                row -> leases.put(
-                        Integer.parseInt(row[0]), new Lease(requireNonNull(row[1]), Long.parseLong(row[2]))));
+                row -> leases.put(Integer.parseInt(row[0]), new Lease(requireNonNull(row[1]), Long.parseLong(row[2]))));
         return new Leases(timestamp, leases);
     }
 

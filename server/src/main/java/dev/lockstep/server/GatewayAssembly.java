@@ -40,10 +40,8 @@ final class GatewayAssembly {
                     SequencerClient sequencer = new SequencerClient(messenger, sequencers, descriptor);
                     WorkerClient workers = new WorkerClient(messenger, sequencer);
                     return new Components(
-                            new Gateway(
-                                    environment,
-                                    sequencer,
-                                    workers, settings.initialPassword()), workers,
+                            new Gateway(environment, sequencer, workers, settings.initialPassword()),
+                            workers,
                             new NodeMetrics(messenger, sequencer, metrics));
                 })
                 .join();

@@ -37,13 +37,9 @@ public record PostgresDatabase(ConnectorContext context) {
     public Connection connectExclusively() throws SQLException {
         Connection connection = connect(createDataSource());
         try {
-            queryRows(
-                    connection,
-                    """
+            queryRows(connection, """
                     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-                    WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()""",
-                    row -> row.getBoolean(1),
-                    getInstanceName());
+                    WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()""", row -> row.getBoolean(1), getInstanceName());
             return connection;
         } catch (SQLException failure) {
             connection.close();

@@ -19,7 +19,10 @@ public final class ConnectorContext {
         FAILED
     }
 
-    public record Status(State state, @Nullable String position, @Nullable String lastError) {
+    public record Status(
+            State state,
+            @Nullable String position,
+            @Nullable String lastError) {
         public static final Status INITIAL = new Status(State.STARTING, null, null);
     }
 

@@ -71,7 +71,10 @@ public final class ConnectorTask {
         } catch (SQLException | RuntimeException failure) {
             boolean isTransient = isTransient(failure);
             if (!isStopped && context.reportError(isTransient ? State.RETRYING : State.FAILED, describe(failure))) {
-                LOGGER.warn("{} has failed: {}", context.getDefinition(), getStatus().lastError());
+                LOGGER.warn(
+                        "{} has failed: {}",
+                        context.getDefinition(),
+                        getStatus().lastError());
             }
             Thread.sleep(isTransient ? TRANSIENT_RETRY_DELAY : PERMANENT_RETRY_DELAY);
         }

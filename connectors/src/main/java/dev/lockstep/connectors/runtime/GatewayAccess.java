@@ -65,7 +65,7 @@ public record GatewayAccess(Environment environment, Gateway gateway, Coordinato
     /** Runs a strictly serializable query, passes each row as text, and returns the timestamp of the read. */
     public long readRows(String query, Consumer<@Nullable String[]> handler) {
         SqlSession session = new SqlSession(gateway, getSuperuserName());
-        session.getSettings().setValue("statement_timeout", TIMEOUT_SECONDS + "s", false);
+        session.executeScript("SET statement_timeout = '%ds'".formatted(TIMEOUT_SECONDS), _ -> {});
         return session.executeQueries(List.of(query), ReadOptions.STRICT, rows -> {
             for (Batch batch; (batch = rows.cursor().fetchBatch()) != null; ) {
                 for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.SegmentSummary;
 import dev.lockstep.change.SegmentValidator;
-import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.Drafts;
+import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ValidSegment;
@@ -18,12 +20,10 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntFunction;
-import dev.lockstep.core.TableDefinition;
-import dev.lockstep.change.SegmentSummary;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,9 +83,12 @@ public final class SourceWriter implements AutoCloseable {
     public static void fenceSource(GatewayAccess cluster, int sourceId) {
         try (SourceWriter writer = new SourceWriter(cluster, sourceId, () -> {})) {
             String producerId = GatewayAccess.getClusterName(sourceId);
-            boolean isFenced = writer.positions.isEmpty() && awaitResult(cluster.gateway().getIngest().getLastSequence(producerId)) > 0;
+            boolean isFenced = writer.positions.isEmpty()
+                    && awaitResult(cluster.gateway().getIngest().getLastSequence(producerId)) > 0;
             if (!isFenced) {
-                writer.positions.keySet().forEach(name -> Drafts.deleteRow(writer.positionDraft, (long) sourceId, name));
+                writer.positions
+                        .keySet()
+                        .forEach(name -> Drafts.deleteRow(writer.positionDraft, (long) sourceId, name));
                 writer.builder.commitTransaction();
                 writer.saveCommitted();
             }
@@ -187,7 +190,9 @@ public final class SourceWriter implements AutoCloseable {
         IntFunction<TableDefinition> tables = id -> catalog.getTable(id).definition();
         SegmentSummary summary = validator.validate(segment, tables);
         return new ValidSegment(
-                segment.getBytes(), summary.transactionCount(), summary.tableIds().stream().map(tables::apply).toList());
+                segment.getBytes(),
+                summary.transactionCount(),
+                summary.tableIds().stream().map(tables::apply).toList());
     }
 
     /** Counts down the transactions of the segment in flight. */

@@ -58,7 +58,8 @@ public enum ConnectorTable {
         int nextId = catalog.getNextId();
         for (ConnectorTable table : values()) {
             if (catalog.findRelation(table.tableName) == null) {
-                List<Integer> key = IntStream.range(0, table.keyColumnCount).boxed().toList();
+                List<Integer> key =
+                        IntStream.range(0, table.keyColumnCount).boxed().toList();
                 next.putRelation(CatalogTable.of(new TableDefinition(nextId++, table.tableName, table.columns, key)));
             }
         }

@@ -53,7 +53,9 @@ final class CursorTable {
         if (Set.copyOf(cursors).size() == 1) {
             return cursors.getFirst();
         }
-        executeUpdate(connection, "UPDATE %s SET cursor_timestamp = 0 WHERE table_name = ANY (?)".formatted(name), (Object) targetNames);
+        executeUpdate(
+                connection, "UPDATE %s SET cursor_timestamp = 0 WHERE table_name = ANY (?)".formatted(name), (Object)
+                        targetNames);
         return NO_CURSOR;
     }
 

@@ -1,10 +1,10 @@
 package dev.lockstep.connectors.postgres.sink;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
-import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;

@@ -56,12 +56,9 @@ final class TargetTable {
     /** Returns whether the table was created. An existing one must be a sink's, with the view's columns. */
     boolean createIfAbsent() throws SQLException {
         List<String> existing = queryRows(
-                connection,
-                """
+                connection, """
                 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-                WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped""",
-                row -> SqlText.quoteIdentifier(row.getString(1)) + " " + row.getString(2),
-                name);
+                WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped""", row -> SqlText.quoteIdentifier(row.getString(1)) + " " + row.getString(2), name);
         List<String> expected = new ArrayList<>();
         for (Column column : columns) {
             DataType type = column.type().kind() == DataType.UNKNOWN.kind() ? DataType.TEXT : column.type();
@@ -118,7 +115,8 @@ final class TargetTable {
         if (retractions.isEmpty()) {
             return;
         }
-        long expectedCount = retractions.stream().mapToLong(entry -> -entry.getValue()).sum();
+        long expectedCount =
+                retractions.stream().mapToLong(entry -> -entry.getValue()).sum();
         long deletedCount = executeUpdate(
                 connection,
                 """
@@ -170,7 +168,10 @@ final class TargetTable {
     }
 
     private static String escapeText(String text) {
-        return text.replace("\\", "\\\\").replace("\t", "\\t").replace("\n", "\\n").replace("\r", "\\r");
+        return text.replace("\\", "\\\\")
+                .replace("\t", "\\t")
+                .replace("\n", "\\n")
+                .replace("\r", "\\r");
     }
 
     private static String hashRow(String row) {

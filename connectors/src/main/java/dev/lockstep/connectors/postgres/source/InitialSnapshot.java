@@ -34,7 +34,8 @@ record InitialSnapshot(PostgresDatabase database, Connection connection, SourceW
                 "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(Objects.requireNonNull(slot.getSnapshotName())));
         // TRUNCATE and table rewrites would hide rows from the snapshot.
         for (TableDefinition table : publication.getTables()) {
-            executeUpdate(connection, "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.qualifyName(table.name())));
+            executeUpdate(
+                    connection, "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.qualifyName(table.name())));
         }
         for (TableDefinition table : publication.getTables()) {
             Publication.PublishedTable source = publication.findTable(table);

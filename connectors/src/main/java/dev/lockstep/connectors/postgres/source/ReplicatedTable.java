@@ -2,8 +2,8 @@ package dev.lockstep.connectors.postgres.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.core.TableDefinition;
@@ -102,7 +102,8 @@ final class ReplicatedTable {
     private List<String> getKey(Tuple row) {
         if (!table.hasPrimaryKey()) {
             writer.saveCommitted();
-            throw TableMapping.createSchemaError(table, "has an UPDATE or DELETE, which needs a primary key in Lockstep");
+            throw TableMapping.createSchemaError(
+                    table, "has an UPDATE or DELETE, which needs a primary key in Lockstep");
         }
         String[] key = new String[table.primaryKey().size()];
         for (int index = 0; index < key.length; index++) {

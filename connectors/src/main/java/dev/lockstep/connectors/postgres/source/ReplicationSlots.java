@@ -43,14 +43,9 @@ record ReplicationSlots(Connection connection, String instanceName) {
     void dropSlotsBelow(long generation) throws SQLException {
         for (int attempt = 1; ; attempt++) {
             try {
-                queryRows(
-                        connection,
-                        """
+                queryRows(connection, """
                         SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-                        WHERE substring(slot_name from ?)::bigint < ?""",
-                        _ -> true,
-                        "^" + instanceName + "_(\\d+)$",
-                        generation);
+                        WHERE substring(slot_name from ?)::bigint < ?""", _ -> true, "^" + instanceName + "_(\\d+)$", generation);
                 return;
             } catch (SQLException failure) {
                 if (!OBJECT_IN_USE.equals(failure.getSQLState()) || attempt == MAX_DROP_ATTEMPT_COUNT) {

@@ -21,7 +21,8 @@ final class TableMapping {
     TableMapping(TableDefinition table, List<SourceColumn> sourceColumns) {
         targetIndexes = new int[sourceColumns.size()];
         Arrays.fill(targetIndexes, UNMAPPED);
-        List<String> sourceNames = sourceColumns.stream().map(SourceColumn::name).toList();
+        List<String> sourceNames =
+                sourceColumns.stream().map(SourceColumn::name).toList();
         StringJoiner representations = new StringJoiner(",");
         for (int index = 0; index < table.columns().size(); index++) {
             Column column = table.columns().get(index);
@@ -32,7 +33,8 @@ final class TableMapping {
             SourceColumn source = sourceColumns.get(sourceIndex);
             if (!source.isConvertibleTo(column.type())) {
                 throw createSchemaError(
-                        table, "has values in column \"%s\" that %s cannot hold".formatted(column.name(), column.type()));
+                        table,
+                        "has values in column \"%s\" that %s cannot hold".formatted(column.name(), column.type()));
             }
             if (table.primaryKey().contains(index) && !source.isKey()) {
                 throw createSchemaError(table, "lacks \"%s\" in its replica identity".formatted(column.name()));
@@ -40,7 +42,8 @@ final class TableMapping {
             targetIndexes[sourceIndex] = index;
             representations.add(source.describeRepresentation());
         }
-        fingerprint = Hashing.sha256().hashString(representations.toString(), UTF_8).asLong();
+        fingerprint =
+                Hashing.sha256().hashString(representations.toString(), UTF_8).asLong();
     }
 
     static ConnectorException createSchemaError(TableDefinition table, String problem) {

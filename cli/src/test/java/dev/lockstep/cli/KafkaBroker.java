@@ -1,0 +1,115 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.Database.waitUntil;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** One Kafka broker and controller in a process of its own, on free loopback ports. One of them requires SASL. */
+final class KafkaBroker {
+    static final String PASSWORD = "broker \"password\"";
+
+    private static final String CONFIGURATION = """
+            process.roles=broker,controller
+            node.id=1
+            controller.quorum.voters=1@127.0.0.1:%2$d
+            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%3$d
+            controller.listener.names=CONTROLLER
+            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+            sasl.enabled.mechanisms=PLAIN
+            listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader='%5$s';
+            log.dirs=%4$s/data
+            broker.session.timeout.ms=3000
+            broker.heartbeat.interval.ms=500
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
+            """;
+
+    private final Path directory;
+    private final Path configurationFile;
+    private final int port = findFreePort();
+    private final int saslPort = findFreePort();
+    private Process process;
+
+    KafkaBroker(Path directory) throws Exception {
+        this.directory = directory;
+        configurationFile = Files.writeString(
+                directory.resolve("server.properties"),
+                CONFIGURATION.formatted(port, findFreePort(), saslPort, directory, PASSWORD));
+        LockstepCommand.runProgram(createCommand(
+                "kafka.tools.StorageTool",
+                "format",
+                "--cluster-id=" + Uuid.randomUuid(),
+                "--config=" + configurationFile));
+        startProcess();
+    }
+
+    String getAddress() {
+        return "127.0.0.1:" + port;
+    }
+
+    String getSaslAddress() {
+        return "127.0.0.1:" + saslPort;
+    }
+
+    void startProcess() throws IOException {
+        process = new ProcessBuilder(createCommand("kafka.Kafka", configurationFile.toString()))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("broker.log").toFile())
+                .start();
+    }
+
+    void killProcess() throws InterruptedException {
+        process.destroyForcibly().waitFor();
+    }
+
+    Admin createAdmin() {
+        return Admin.create(Map.of("bootstrap.servers", getAddress()));
+    }
+
+    void createTopic(String name, int partitionCount) throws Exception {
+        try (Admin admin = createAdmin()) {
+            waitUntil(() -> admin.describeCluster().nodes().get().iterator().next());
+            admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
+                    .all()
+                    .get();
+        }
+    }
+
+    Producer<String, String> createProducer(Map<String, Object> settings) {
+        Map<String, Object> allSettings = new HashMap<>(settings);
+        allSettings.put("bootstrap.servers", getAddress());
+        return new KafkaProducer<>(allSettings, new StringSerializer(), new StringSerializer());
+    }
+
+    private static List<String> createCommand(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-XX:ActiveProcessorCount=2",
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(List.of(arguments));
+        return command;
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.Database.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * A workload whose correct states are known. Record n of a partition inserts the entry n, sets the partition's last
+ * number to n and adds n to its balance. Aborted Kafka transactions and their markers leave gaps in the offsets.
+ */
+final class KafkaLedger implements AutoCloseable {
+    static final String TOPIC = "ledger";
+    static final String TABLES = "entries, heads";
+    static final String SCHEMA = """
+            CREATE TABLE entries (partition_index int, number bigint);
+            CREATE TABLE heads (partition_index int PRIMARY KEY, last_number bigint, balance bigint);
+            CREATE MATERIALIZED VIEW summary AS
+                SELECT partition_index, last_number, balance, count(number) AS entry_count,
+                    coalesce(sum(number), 0) AS entry_sum, coalesce(max(number), 0) AS max_number
+                FROM heads LEFT JOIN entries USING (partition_index) GROUP BY 1, 2, 3;
+            INSERT INTO heads VALUES (0, 0, 0), (1, 0, 0), (2, 0, 0)""";
+    static final int PARTITION_COUNT = 3;
+    private static final int BATCH_RECORD_COUNT = 10;
+
+    private final Database lockstep;
+    private final long startTimestamp;
+    private final AtomicLong committedNumber = new AtomicLong();
+    private final CompletableFuture<Void> traffic;
+    private volatile boolean isClosed;
+
+    /** Creates the topic and the schema, and starts producing. */
+    KafkaLedger(KafkaBroker broker, Database lockstep) throws Exception {
+        this.lockstep = lockstep;
+        broker.createTopic(TOPIC, PARTITION_COUNT);
+        lockstep.execute(SCHEMA);
+        startTimestamp = readTimestamp();
+        traffic = CompletableFuture.runAsync(
+                () -> produceRecords(broker), Thread.ofPlatform().daemon()::start);
+    }
+
+    static ProducerRecord<String, String> createRecord(int partition, long number) {
+        return new ProducerRecord<>(TOPIC, partition, null, """
+                {"changes":[{"op":"insert","table":"entries","row":{"partition_index":%1$d,"number":%2$d}},\
+                {"op":"update","table":"heads","key":{"partition_index":%1$d},"set":{"last_number":%2$d},"add":{"balance":%2$d}}]}\
+                """.formatted(partition, number));
+    }
+
+    /** Waits until records that are produced after this call have been applied. */
+    void waitForProgress() throws InterruptedException {
+        long number = committedNumber.get() + 2 * BATCH_RECORD_COUNT;
+        waitUntil(() -> assertThat(lockstep.queryLong("SELECT min(last_number) FROM heads"))
+                .isGreaterThan(number));
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        traffic.join();
+    }
+
+    /** Checks that at every timestamp each partition shows exactly a growing prefix of its records, and at last all. */
+    void verifyHistory() throws Exception {
+        lockstep.waitForRows("SELECT DISTINCT last_number FROM heads", List.of(committedNumber.toString()));
+        long endTimestamp = readTimestamp();
+        Map<Long, Long> numbersByPartition = new HashMap<>();
+        for (long[] row : readInsertedSummaries(endTimestamp)) {
+            long number = row[1];
+            long sum = number * (number + 1) / 2;
+            assertThat(row).containsExactly(row[0], number, sum, number, sum, number);
+            assertThat(number).isGreaterThan(numbersByPartition.getOrDefault(row[0], 0L));
+            numbersByPartition.put(row[0], number);
+        }
+        assertThat(numbersByPartition.values()).hasSize(PARTITION_COUNT).containsOnly(committedNumber.get());
+    }
+
+    private List<long[]> readInsertedSummaries(long endTimestamp) throws SQLException {
+        List<long[]> summaries = new ArrayList<>();
+        try (Connection connection = lockstep.factory().connect()) {
+            connection.setAutoCommit(false);
+            connection.createStatement().execute("DECLARE feed CURSOR FOR SUBSCRIBE summary AFTER " + startTimestamp);
+            while (true) {
+                ResultSet rows = connection.createStatement().executeQuery("FETCH 1000 FROM feed");
+                while (rows.next()) {
+                    if (rows.getLong("timestamp") > endTimestamp) {
+                        return summaries;
+                    } else if (rows.getLong("weight") > 0) {
+                        summaries.add(readSummary(rows));
+                    }
+                }
+            }
+        }
+    }
+
+    private static long[] readSummary(ResultSet row) throws SQLException {
+        int firstColumn = row.findColumn("partition_index");
+        long[] values = new long[6];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = row.getLong(firstColumn + index);
+        }
+        return values;
+    }
+
+    private long readTimestamp() throws SQLException {
+        try (Connection connection = lockstep.factory().connect()) {
+            connection.createStatement().execute("SELECT * FROM summary");
+            ResultSet rows = connection.createStatement().executeQuery("SHOW last_read_timestamp");
+            assertThat(rows.next()).isTrue();
+            return rows.getLong(1);
+        }
+    }
+
+    private void produceRecords(KafkaBroker broker) {
+        try (Producer<String, String> producer =
+                broker.createProducer(Map.of("transactional.id", TOPIC, "transaction.timeout.ms", 300_000))) {
+            producer.initTransactions();
+            for (int batchIndex = 0; !isClosed; batchIndex++) {
+                producer.beginTransaction();
+                for (int index = 0; index < BATCH_RECORD_COUNT * PARTITION_COUNT; index++) {
+                    producer.send(
+                            createRecord(index % PARTITION_COUNT, committedNumber.get() + 1 + index / PARTITION_COUNT));
+                }
+                producer.flush();
+                if (batchIndex % 4 == 0) {
+                    producer.abortTransaction();
+                } else {
+                    producer.commitTransaction();
+                    committedNumber.addAndGet(BATCH_RECORD_COUNT);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A local cluster with two gateways, whose nodes a test kills and pauses by id. */
+final class RunningCluster {
+    private final Path directory;
+    private final Map<String, JsonNode> nodesById = new HashMap<>();
+    private String queriedGatewayId;
+
+    RunningCluster(Path directory) throws Exception {
+        this.directory = directory;
+        startNodes();
+        queriedGatewayId = listNodeIds("gateway").getFirst();
+    }
+
+    /** Starts the nodes that are not running. */
+    void startNodes() throws Exception {
+        CHECKOUT.run("cluster start --workers 2 --gateways 2 --data-directory " + directory);
+        CHECKOUT.runForJson("cluster status --data-directory " + directory)
+                .get("nodes")
+                .forEach(node -> nodesById.put(node.get("id").asText(), node));
+    }
+
+    void stopNodes() throws Exception {
+        CHECKOUT.run("cluster stop --data-directory " + directory);
+    }
+
+    List<String> listNodeIds(String role) {
+        return nodesById.keySet().stream()
+                .filter(id -> nodesById.get(id).get("role").asText().equals(role))
+                .sorted()
+                .toList();
+    }
+
+    String getLeaderId() {
+        return listNodeIds("sequencer").stream()
+                .filter(id -> nodesById.get(id).get("is_leader").asBoolean())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Later statements use the other gateway if nodeId is one. */
+    void sendSignal(String signalName, String nodeId) throws Exception {
+        queriedGatewayId = listNodeIds("gateway").stream()
+                .filter(id -> !id.equals(nodeId) && (id.equals(queriedGatewayId) || nodeId.equals(queriedGatewayId)))
+                .findFirst()
+                .orElseThrow();
+        String pid = nodesById.get(nodeId).get("pid").asText();
+        LockstepCommand.runProgram(List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pid));
+    }
+
+    Database getDatabase() {
+        return new Database(this::connect);
+    }
+
+    /** Returns a column of a connector's row in {@code lockstep.connectors}, or "" before it has one. */
+    String getConnectorStatus(String name, String columnName) throws SQLException {
+        return String.join(
+                "",
+                getDatabase()
+                        .queryRows("SELECT %s FROM lockstep.connectors WHERE name = '%s'".formatted(columnName, name)));
+    }
+
+    String readLogs() throws IOException {
+        List<String> logs = new ArrayList<>();
+        for (JsonNode node : nodesById.values()) {
+            logs.add(Files.readString(Path.of(node.get("log_file").asText())));
+        }
+        return String.join("\n", logs);
+    }
+
+    private Connection connect() throws SQLException {
+        URI url = URI.create(nodesById.get(queriedGatewayId).get("sql_url").asText());
+        String[] credentials = url.getUserInfo().split(":", 2);
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()),
+                credentials[0],
+                credentials[1]);
+    }
+}
