@@ -14,7 +14,6 @@ import dev.lockstep.plan.catalog.ConnectorTable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -71,11 +70,12 @@ public final class ConnectorSupervisor {
         Catalog catalog = cluster.fetchCatalog();
         Map<Integer, CatalogConnector> connectors = new HashMap<>();
         catalog.getConnectors().forEach(connector -> connectors.put(connector.id(), connector));
-        for (int id : Set.copyOf(tasksById.keySet())) {
+        Map.copyOf(tasksById).forEach((id, task) -> {
             if (!connectors.containsKey(id) || !leases.isHeldBy(id, gatewayName)) {
-                tasksById.remove(id).stop();
+                tasksById.remove(id);
+                task.stop();
             }
-        }
+        });
         // A dropped source is fenced before any other starts, since that may write the same tables.
         for (int id : leases.byConnectorId().keySet()) {
             if (!connectors.containsKey(id)) {
