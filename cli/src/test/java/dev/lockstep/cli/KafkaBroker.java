@@ -22,23 +22,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class KafkaBroker {
     static final String PASSWORD = "broker \"password\"";
 
-    private static final String CONFIGURATION = """
-            process.roles=broker,controller
-            node.id=1
-            controller.quorum.voters=1@127.0.0.1:%2$d
-            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%3$d
-            controller.listener.names=CONTROLLER
-            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
-            sasl.enabled.mechanisms=PLAIN
-            listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader='%5$s';
-            log.dirs=%4$s/data
-            broker.session.timeout.ms=3000
-            broker.heartbeat.interval.ms=500
-            transaction.state.log.replication.factor=1
-            transaction.state.log.min.isr=1
-            transaction.state.log.num.partitions=1
-            """;
-
     private final Path directory;
     private final Path configurationFile;
     private final int port = findFreePort();
@@ -47,9 +30,23 @@ final class KafkaBroker {
 
     KafkaBroker(Path directory) throws Exception {
         this.directory = directory;
-        configurationFile = Files.writeString(
-                directory.resolve("server.properties"),
-                CONFIGURATION.formatted(port, findFreePort(), saslPort, directory, PASSWORD));
+        configurationFile = Files.writeString(directory.resolve("server.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                controller.quorum.voters=1@127.0.0.1:%2$d
+                listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%3$d
+                controller.listener.names=CONTROLLER
+                listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+                sasl.enabled.mechanisms=PLAIN
+                listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader='%5$s';
+                log.dirs=%4$s/data
+                broker.session.timeout.ms=3000
+                broker.heartbeat.interval.ms=500
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
+                """.formatted(
+                        port, findFreePort(), saslPort, directory, PASSWORD));
         LockstepCommand.runProgram(createCommand(
                 "kafka.tools.StorageTool",
                 "format",

@@ -59,7 +59,10 @@ final class RunningCluster {
                 .filter(id -> !id.equals(nodeId) && (id.equals(queriedGatewayId) || nodeId.equals(queriedGatewayId)))
                 .findFirst()
                 .orElseThrow();
-        String pid = nodesById.get(nodeId).get("pid").asText();
+        signalProcess(signalName, nodesById.get(nodeId).get("pid").asText());
+    }
+
+    static void signalProcess(String signalName, String pid) throws IOException, InterruptedException {
         LockstepCommand.runProgram(List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pid));
     }
 

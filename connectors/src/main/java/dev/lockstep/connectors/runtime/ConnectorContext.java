@@ -77,14 +77,11 @@ public final class ConnectorContext {
         reportError(State.FAILED, message);
     }
 
-    /** Returns whether the error differs from the one that is reported already. The password is removed from it. */
-    boolean reportError(State state, String message) {
-        Status previous = status;
-        status = new Status(state, previous.position(), redactSecrets(message));
-        return previous.state() != state || !redactSecrets(message).equals(previous.lastError());
+    void reportError(State state, String message) {
+        status = new Status(state, status.position(), redactSecrets(message));
     }
 
-    /** Also replaces the characters that a text column cannot hold. */
+    /** Removes the password, and the characters that a text column cannot hold. */
     public String redactSecrets(String message) {
         String password = definition.options().getOrDefault("password", "");
         return (password.isEmpty() ? message : message.replace(password, "***")).replaceAll("[\\p{Cc}\\p{Cs}]", " ");

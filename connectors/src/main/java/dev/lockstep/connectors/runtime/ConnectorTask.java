@@ -1,6 +1,7 @@
 package dev.lockstep.connectors.runtime;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import dev.lockstep.connectors.runtime.ConnectorContext.State;
 import dev.lockstep.core.LockstepException;
 import java.sql.SQLException;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 public final class ConnectorTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectorTask.class);
     private static final Duration TRANSIENT_RETRY_DELAY = Duration.ofMillis(500);
-    private static final Duration PERMANENT_RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration MIN_PERMANENT_RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration MAX_PERMANENT_RETRY_DELAY = Duration.ofMinutes(5);
 
     /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
     private static final String TRANSIENT_SQL_STATES = "(08|40|53|57|58)...|55006|55P03";
@@ -24,6 +26,9 @@ public final class ConnectorTask {
     private final Connector connector;
     private final Thread thread;
     private volatile boolean isStopped;
+
+    /** Grows while an error repeats, since each attempt may be a whole snapshot. */
+    private Duration permanentRetryDelay = MIN_PERMANENT_RETRY_DELAY;
 
     private ConnectorTask(ConnectorContext context, Connector connector) {
         this.context = context;
@@ -69,15 +74,25 @@ public final class ConnectorTask {
         try {
             connector.runAttempt();
         } catch (SQLException | RuntimeException failure) {
-            boolean isTransient = isTransient(failure);
-            if (!isStopped && context.reportError(isTransient ? State.RETRYING : State.FAILED, describe(failure))) {
-                LOGGER.warn(
-                        "{} has failed: {}",
-                        context.getDefinition(),
-                        getStatus().lastError());
+            if (!isStopped) {
+                Thread.sleep(recordFailure(failure));
             }
-            Thread.sleep(isTransient ? TRANSIENT_RETRY_DELAY : PERMANENT_RETRY_DELAY);
         }
+    }
+
+    /** Returns the delay before the next attempt. */
+    private Duration recordFailure(Exception failure) {
+        boolean isTransient = isTransient(failure);
+        String previousError = getStatus().lastError();
+        context.reportError(isTransient ? State.RETRYING : State.FAILED, describeFailure(failure));
+        if (Objects.equals(previousError, getStatus().lastError())) {
+            permanentRetryDelay = Comparators.min(permanentRetryDelay.multipliedBy(2), MAX_PERMANENT_RETRY_DELAY);
+        } else {
+            LOGGER.warn(
+                    "{} has failed: {}", context.getDefinition(), getStatus().lastError());
+            permanentRetryDelay = MIN_PERMANENT_RETRY_DELAY;
+        }
+        return isTransient ? TRANSIENT_RETRY_DELAY : permanentRetryDelay;
     }
 
     private void releaseResources() {
@@ -89,7 +104,7 @@ public final class ConnectorTask {
                     "{} with instance_id={} was dropped, but its replication slot or history hold may remain: {}",
                     context.getDefinition(),
                     context.getOption("instance_id"),
-                    context.redactSecrets(describe(failure)));
+                    context.redactSecrets(describeFailure(failure)));
         }
     }
 
@@ -103,7 +118,7 @@ public final class ConnectorTask {
         };
     }
 
-    private static String describe(Exception failure) {
+    private static String describeFailure(Exception failure) {
         return Throwables.getCausalChain(failure).stream()
                 .map(cause -> Objects.toString(cause.getMessage(), cause.toString()))
                 .distinct()

@@ -43,7 +43,7 @@ final class PgoutputDecoder {
         switch (type) {
             case 'B' -> isInTransaction = true;
             case 'C' -> commitTransaction(message.getLong(message.position() + COMMIT_END_LSN_OFFSET));
-            case 'R' -> applyToTable(message, table -> table.setColumns(readColumns(message)));
+            case 'R' -> applyToTable(message, table -> applyRelation(message, table));
             case 'I' -> applyToTable(message, table -> table.applyInsert(readTuple(message, table)));
             case 'D' -> applyToTable(message, table -> table.applyDelete(readTuple(message, table)));
             case 'U' -> applyToTable(message, table -> applyUpdate(message, table));
@@ -86,16 +86,16 @@ final class PgoutputDecoder {
         }
     }
 
-    private static List<SourceColumn> readColumns(ByteBuffer message) {
+    private static void applyRelation(ByteBuffer message, ReplicatedTable table) {
         readString(message); // schema
         readString(message); // table
-        message.get(); // replica identity
+        boolean isIdentityFull = message.get() == 'f';
         List<SourceColumn> columns = new ArrayList<>();
         for (int remainingCount = message.getShort(); remainingCount > 0; remainingCount--) {
             boolean isKey = (message.get() & 1) != 0;
             columns.add(new SourceColumn(readString(message), message.getInt(), message.getInt(), isKey));
         }
-        return columns;
+        table.setColumns(columns, !isIdentityFull);
     }
 
     /** In a tuple of the kind 'K', NULL stands for every column outside the replica identity. */

@@ -54,19 +54,13 @@ record Publication(ConnectorContext context, Connection connection) {
         return tables.getFirst();
     }
 
-    /** A table's primary key must be the whole key of the source table, or distinct source rows would collide. */
     TableMapping mapColumns(TableDefinition table, long oid) throws SQLException {
         List<SourceColumn> columns = queryRows(
                 connection,
                 COLUMN_QUERY,
                 row -> new SourceColumn(row.getString(1), (int) row.getLong(2), row.getInt(3), row.getBoolean(4)),
                 oid);
-        TableMapping mapping = new TableMapping(table, columns);
-        long keyColumnCount = columns.stream().filter(SourceColumn::isKey).count();
-        if (table.hasPrimaryKey() && keyColumnCount != table.primaryKey().size()) {
-            throw TableMapping.createSchemaError(table, "has more key columns than the table in Lockstep");
-        }
-        return mapping;
+        return new TableMapping(table, columns, true);
     }
 
     /** Detects the changes that the stream does not announce, such as a dropped or unpublished table. */

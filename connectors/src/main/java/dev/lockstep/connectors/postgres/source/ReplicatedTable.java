@@ -49,9 +49,10 @@ final class ReplicatedTable {
         return requireNonNull(mapping, "a Relation message precedes the table's changes");
     }
 
-    void setColumns(List<SourceColumn> columns) {
+    void setColumns(List<SourceColumn> columns, boolean isKeyKnown) {
+        // The transactions before an incompatible change are still applied.
         writer.saveCommitted();
-        mapping = new TableMapping(table, columns);
+        mapping = new TableMapping(table, columns, isKeyKnown);
         mapping.checkFingerprint(table, new Positions(writer));
     }
 

@@ -17,8 +17,18 @@ final class TableMapping {
     private final int[] targetIndexes;
     private final long fingerprint;
 
-    /** Throws unless the source has every column, with a convertible type, and identifies rows by the table's key. */
-    TableMapping(TableDefinition table, List<SourceColumn> sourceColumns) {
+    /**
+     * Throws unless the source has every column, with a convertible type, and identifies rows by the table's key.
+     *
+     * @param isKeyKnown false under REPLICA IDENTITY FULL, with which pgoutput marks every column as a key
+     */
+    TableMapping(TableDefinition table, List<SourceColumn> sourceColumns, boolean isKeyKnown) {
+        long keyColumnCount = sourceColumns.stream().filter(SourceColumn::isKey).count();
+        if (isKeyKnown
+                && table.hasPrimaryKey()
+                && keyColumnCount > table.primaryKey().size()) {
+            throw createSchemaError(table, "has more key columns than the table in Lockstep");
+        }
         targetIndexes = new int[sourceColumns.size()];
         Arrays.fill(targetIndexes, UNMAPPED);
         List<String> sourceNames =
