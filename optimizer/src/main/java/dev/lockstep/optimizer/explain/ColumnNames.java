@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionFormatter;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.optimizer.ScanRequest;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
@@ -24,10 +23,10 @@ final class ColumnNames {
     private final List<List<String>> values = new ArrayList<>();
     private final List<List<String>> measures = new ArrayList<>();
 
-    ColumnNames(PhysicalPlan plan, Catalog catalog, List<ScanRequest> scans) {
+    ColumnNames(PhysicalPlan plan, Catalog catalog) {
         for (PhysicalNode node : plan.nodes()) {
             values.add(Scalars.mapAll(
-                    deriveValueNames(node, catalog, scans), name -> Ascii.truncate(name, MAX_NAME_LENGTH, "...")));
+                    deriveValueNames(node, catalog), name -> Ascii.truncate(name, MAX_NAME_LENGTH, "...")));
             measures.add(deriveMeasureNames(node));
         }
     }
@@ -60,15 +59,11 @@ final class ColumnNames {
         return Scalars.mapAll(expressions, expression -> formatExpression(expression, node));
     }
 
-    private List<String> deriveValueNames(PhysicalNode node, Catalog catalog, List<ScanRequest> scans) {
+    private List<String> deriveValueNames(PhysicalNode node, Catalog catalog) {
         List<String> input = getInputNames(node);
         return switch (node.operator()) {
             case Operator.Scan scan -> listStoredNames(catalog.getRelation(scan.tableId()), scan.columns());
-            case Operator.Input source ->
-                listStoredNames(
-                        catalog.getRelation(scans.get(source.index()).relationId()),
-                        scans.get(source.index()).columns());
-            case Operator.Constant _ ->
+            case Operator.Constant _, Operator.Input _ ->
                 Scalars.mapAll(Scalars.listIndexes(node.valueTypes().size()), index -> "column" + (index + 1));
             case Operator.Project project -> formatExpressions(project.expressions(), node);
             case Operator.Combine combine -> formatExpressions(combine.keys(), node);

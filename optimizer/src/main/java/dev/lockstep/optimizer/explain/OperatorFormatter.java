@@ -1,14 +1,10 @@
 package dev.lockstep.optimizer.explain;
 
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.ExpressionFormatter;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.optimizer.ScanRequest;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogRelation;
-import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.physical.Operator;
@@ -20,13 +16,13 @@ import java.util.stream.Collectors;
 /** Describes one node of a plan on one line. */
 final class OperatorFormatter {
     private final Catalog catalog;
-    private final List<ScanRequest> scans;
+
     private final ColumnNames names;
 
-    OperatorFormatter(PhysicalPlan plan, Catalog catalog, List<ScanRequest> scans) {
+    OperatorFormatter(PhysicalPlan plan, Catalog catalog) {
         this.catalog = catalog;
-        this.scans = scans;
-        this.names = new ColumnNames(plan, catalog, scans);
+
+        this.names = new ColumnNames(plan, catalog);
     }
 
     String formatNode(PhysicalNode node) {
@@ -45,7 +41,7 @@ final class OperatorFormatter {
         String outputs = formatList(names.getValueNames(node.id()));
         return switch (node.operator()) {
             case Operator.Scan scan -> catalog.getRelation(scan.tableId()).name() + " " + outputs;
-            case Operator.Input input -> formatScan(scans.get(input.index()), outputs);
+
             case Operator.Constant constant -> constant.rows().size() + " rows";
             case Operator.Filter filter ->
                 names.formatExpression(filter.predicate(), node) + (filter.keepErrors() ? ", keeping errors" : "");
@@ -59,7 +55,7 @@ final class OperatorFormatter {
             case Operator.Exchange exchange ->
                 exchange.columns().isEmpty() ? "to one shard" : "by " + formatColumns(exchange.columns(), node);
             case Operator.Index index -> outputs + " by " + formatColumns(index.keyColumns(), node);
-            case Operator.Union _ -> "";
+            case Operator.Union _, Operator.Input _ -> "";
             case Operator.Aggregate _ -> "by " + formatList(names.getInputNames(node));
             case Operator.OrderedAggregate _ -> outputs;
             case Operator.Join join -> formatJoin(join, node);
@@ -76,16 +72,6 @@ final class OperatorFormatter {
         };
     }
 
-    private String formatScan(ScanRequest scan, String outputs) {
-        CatalogRelation relation = catalog.getRelation(scan.relationId());
-        return relation.name() + " " + outputs
-                + formatCondition(
-                        ExpressionFormatter.format(
-                                scan.filter(),
-                                column -> relation.columns().get(column).name()),
-                        scan.filter());
-    }
-
     private String formatJoin(Operator.Join join, PhysicalNode node) {
         String access = switch (join.rightAccess()) {
             case TABLE -> "probing the table";
@@ -98,9 +84,7 @@ final class OperatorFormatter {
     }
 
     private String formatSink(Operator.Sink sink, PhysicalNode node) {
-        CatalogRelation firstView =
-                scans.isEmpty() ? catalog.findRelation(sink.routes().getFirst().viewId()) : null;
-        return (firstView instanceof CatalogView ? firstView.name() : "result")
+        return catalog.getRelation(sink.routes().getFirst().viewId()).name()
                 + (sink.routeColumns().isEmpty()
                         ? ""
                         : " and " + (sink.routes().size() - 1) + " more, routed by "

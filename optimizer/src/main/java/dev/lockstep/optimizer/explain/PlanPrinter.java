@@ -1,6 +1,5 @@
 package dev.lockstep.optimizer.explain;
 
-import dev.lockstep.optimizer.QueryPlan;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
@@ -27,28 +26,21 @@ public final class PlanPrinter {
     /** For each node, the ids of the views that depend on it. */
     private final List<BitSet> dependentViews;
 
-    private PlanPrinter(PhysicalPlan plan, OperatorFormatter formatter, Map<String, Long> stateBytes) {
+    private PlanPrinter(PhysicalPlan plan, Catalog catalog, Map<String, Long> stateBytes) {
         this.plan = plan;
-        this.formatter = formatter;
+        this.formatter = new OperatorFormatter(plan, catalog);
         this.stateBytes = stateBytes;
         this.dependentViews = findDependentViews(plan);
     }
 
     /** Prints all operators. {@code stateBytes} holds the known state sizes by fingerprint, and may be empty. */
     public static List<String> printDataflow(PhysicalPlan plan, Catalog catalog, Map<String, Long> stateBytes) {
-        return new PlanPrinter(plan, new OperatorFormatter(plan, catalog, List.of()), stateBytes).printNodes(_ -> true);
+        return new PlanPrinter(plan, catalog, stateBytes).printNodes(_ -> true);
     }
 
     /** Prints the operators on which one view depends. */
     public static List<String> printView(PhysicalPlan plan, Catalog catalog, int viewId, Map<String, Long> stateBytes) {
-        return new PlanPrinter(plan, new OperatorFormatter(plan, catalog, List.of()), stateBytes)
-                .printNodes(views -> views.get(viewId));
-    }
-
-    /** Prints an ad hoc query. */
-    public static List<String> printQuery(QueryPlan query, Catalog catalog) {
-        return new PlanPrinter(query.plan(), new OperatorFormatter(query.plan(), catalog, query.scans()), Map.of())
-                .printNodes(_ -> true);
+        return new PlanPrinter(plan, catalog, stateBytes).printNodes(views -> views.get(viewId));
     }
 
     private List<String> printNodes(Predicate<BitSet> isSelected) {

@@ -171,9 +171,16 @@ record RowStream(
     PhysicalNode project(List<Expression> outputs) {
         PhysicalNode filtered = flushFilters().node();
         List<Expression> bound = Scalars.mapAll(outputs, this::bind);
-        return bound.equals(Scalars.createColumns(0, node.valueTypes()))
-                ? filtered
-                : builder.add(new Operator.Combine(bound, List.of(), false), filtered);
+        List<Expression> columns = Scalars.createColumns(0, node.valueTypes());
+        if (bound.equals(columns)) {
+            return filtered;
+        }
+        // Only a projection that drops columns can make the two rows of an update equal.
+        return builder.add(
+                bound.containsAll(columns)
+                        ? new Operator.Project(bound)
+                        : new Operator.Combine(bound, List.of(), false),
+                filtered);
     }
 
     /** Returns a stream whose node has exactly the value columns {@code keys} and the measures {@code sums}, in any order. */
