@@ -34,3 +34,6 @@ groups for 10 minutes by design. It now accepts a straggler that is in no group.
 group count be pending, while the workload's DDL restarted every such change; it passed only by looking between two attempts. That
 also showed that no run ever switched layouts. `RescalingSimulationTest` now stops the DDL, aims its faults at the switch, and
 requires the change to finish.
+
+That test found a limit that remains: a recovery keeps the number of groups. With one replica, a drain and an aborted switch left
+three groups with two usable workers, and output stalled. The test now shrinks only with two replicas.

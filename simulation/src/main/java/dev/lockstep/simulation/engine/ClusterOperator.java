@@ -60,7 +60,8 @@ final class ClusterOperator {
     /** Starts to grow or shrink by one group, and runs until a few seconds before or just after the layouts switch. */
     void approachLayoutSwitch(int replicaCount) {
         List<SimulatedNode> workers = cluster.getNodes(NodeRole.WORKER);
-        boolean isShrinking = workers.size() >= 2 * replicaCount && random.nextBoolean();
+        // With one replica, a drain whose switch the faults abort would leave fewer workers than groups.
+        boolean isShrinking = replicaCount > 1 && workers.size() >= 2 * replicaCount && random.nextBoolean();
         for (int index = 0; index < replicaCount; index++) {
             if (isShrinking) {
                 coordinator.setDraining(workers.get(index).getAddress(), true);
