@@ -11,7 +11,10 @@ import java.util.stream.Collectors;
 /** The options of local nodes. A node on its own assumes that it has the machine, so these divide it. */
 record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     private static final long MEBIBYTE = 1 << 20;
-    private static final int MAX_WORKER_THREAD_COUNT = 4;
+    private static final int MAX_WORKER_THREAD_COUNT = 6;
+    /** With fewer processors for each node, concurrent collection competes with the node itself. */
+    private static final int MIN_CONCURRENT_COLLECTOR_PROCESSORS = 6;
+
     private static final int MAX_LOG_COPY_COUNT = 3;
     /** With more processes than this for each core, optimizing compilation costs more than it gains. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 3;
@@ -59,6 +62,9 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, maxHeapMebibytes);
         int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, 1, getCoreCount());
         String options = "-Xmx%dm -XX:ActiveProcessorCount=%d".formatted(heapMebibytes, processorCount);
+        if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS && heapMebibytes == maxHeapMebibytes) {
+            return options + " -XX:+UseZGC -Xms1g";
+        }
         boolean isCrowded = nodeCount > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());
         return isCrowded ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
     }
