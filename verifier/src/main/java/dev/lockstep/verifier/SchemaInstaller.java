@@ -48,7 +48,7 @@ final class SchemaInstaller {
                                 .name()));
     }
 
-    private void executeStatement(String statement) throws IOException, InterruptedException, TimeoutException {
+    void executeStatement(String statement) throws IOException, InterruptedException, TimeoutException {
         Polling.waitUntil(
                 () -> {
                     Gateway gateway = context.gateways()

@@ -20,4 +20,8 @@ public record Settings(
         Duration recoveryTimeout,
         Duration sampleInterval,
         Duration reportInterval,
-        Optional<Duration> maxVisibleLatency) {}
+        Optional<Duration> maxVisibleLatency,
+        Optional<Source> source) {
+    /** A {@code CREATE SOURCE} statement, and a shell command that sends each line of its input to that source. */
+    public record Source(String statement, String command) {}
+}

@@ -8,6 +8,7 @@ import dev.lockstep.verifier.actor.ProducerSession;
 import dev.lockstep.verifier.actor.Reader;
 import dev.lockstep.verifier.actor.ReferenceSubscriber;
 import dev.lockstep.verifier.actor.RefusalProbe;
+import dev.lockstep.verifier.actor.SourceWriter;
 import dev.lockstep.verifier.actor.SqlWriter;
 import dev.lockstep.verifier.actor.Subscriber;
 import dev.lockstep.verifier.actor.ViewDefiner;
@@ -46,6 +47,7 @@ import java.util.stream.Stream;
  */
 public final class Verifier {
     private static final Duration FAULT_GAP = Duration.ofSeconds(1);
+    private static final double SOURCE_RATE_FRACTION = 0.2;
     private static final int SQL_WRITER_COUNT = 2;
     private static final int MERGED_INTERVAL_MILLIS = 250;
 
@@ -102,6 +104,16 @@ public final class Verifier {
             monitors.startActor(monitor);
             waitUntil(() -> reference.getCursor() != 0, "the first snapshot arrived");
             loadInitialData();
+            if (settings.source().isPresent()) {
+                Settings.Source source = settings.source().get();
+                installer.executeStatement(source.statement());
+                writers.startActor(new SourceWriter(
+                        context,
+                        workload,
+                        createRandom(),
+                        source.command(),
+                        SOURCE_RATE_FRACTION * settings.transactionsPerSecond()));
+            }
             runTraffic(observers, writers, loop);
             finishHistory(observers, writers, loop);
         } catch (IOException | TimeoutException failure) {
@@ -180,6 +192,7 @@ public final class Verifier {
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         findings.logMessage("traffic ends; waiting for all clients to catch up");
         writers.stopActors(settings.recoveryTimeout());
+        waitUntil(() -> !context.history().hasSourceTransactions(), "the source had applied all transactions");
         Iterator<Gateway> gateways = Iterables.cycle(context.gateways()).iterator();
         waitUntil(() -> context.readStrictTimestamp(gateways.next()) > 0, "a strict read succeeded");
         long writtenTimestamp = context.history().getKnownTimestamp();

@@ -112,6 +112,18 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "With --schema: transactions to send before the traffic.")
     private Optional<Path> initialDataFile = Optional.empty();
 
+    @Option(
+            names = "--source-statement",
+            paramLabel = "SQL",
+            description = "A CREATE SOURCE statement, to verify a source too.")
+    private Optional<String> sourceStatement = Optional.empty();
+
+    @Option(
+            names = "--source-command",
+            paramLabel = "COMMAND",
+            description = "A shell command that sends each line of its input to that source, in order.")
+    private Optional<String> sourceCommand = Optional.empty();
+
     @Option(names = "--json", description = "Print the report as one line of JSON.")
     private boolean isJson;
 
@@ -149,6 +161,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private Settings createSettings() {
+        if (sourceStatement.isPresent() != sourceCommand.isPresent()) {
+            throw new IllegalArgumentException("--source-statement and --source-command need each other");
+        }
         Set<Fault> chosenFaults = faults.isEmpty() && target.isTemporary() ? EnumSet.allOf(Fault.class) : faults;
         return new Settings(
                 duration,
@@ -159,7 +174,8 @@ public final class VerifyCommand implements Callable<Integer> {
                 recoveryTimeout,
                 sampleInterval,
                 reportInterval,
-                maxVisibleLatency);
+                maxVisibleLatency,
+                sourceStatement.map(statement -> new Settings.Source(statement, sourceCommand.orElseThrow())));
     }
 
     private static void printProgress(String message) {

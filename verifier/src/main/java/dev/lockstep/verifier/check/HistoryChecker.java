@@ -42,6 +42,7 @@ public final class HistoryChecker {
     private final SqlWriteChecker sqlWriteChecker;
     private long appliedCount;
     private long sqlCount;
+    private long sourceCount;
     private long missedUpdateCount;
     private volatile long checkedTimestamp;
     private volatile long tableRowCount;
@@ -127,6 +128,12 @@ public final class HistoryChecker {
                 applyChanges(sqlWriteChecker.takeChanges(entry.transactionId(), timestamp));
                 applyChanges(List.of(OrderWitness.createLogUpdate(witness)));
                 sqlCount++;
+            }
+            for (;
+                    sourceCount < OrderWitness.getSourceCount(witness) && history.hasSourceTransactions();
+                    sourceCount++) {
+                applyChanges(history.takeSourceTransaction());
+                findings.incrementCount("source_transactions");
             }
         }
         remaining.forEachRemaining(commit -> applyCommit(commit, timestamp));

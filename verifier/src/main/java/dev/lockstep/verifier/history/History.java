@@ -2,6 +2,8 @@ package dev.lockstep.verifier.history;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import dev.lockstep.verifier.model.Change;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,6 +32,7 @@ public final class History {
     private final Multiset<Long> openSubmissions = TreeMultiset.create();
     private final NavigableMap<Position, Commit> commits = new TreeMap<>();
     private final List<SqlWrite> sqlWrites = new ArrayList<>();
+    private final Queue<List<Change>> sourceTransactions = new ArrayDeque<>();
     private final Queue<Observation> observations =
             new PriorityQueue<>(Comparator.comparingLong(Observation::timestamp));
     private final BlockingQueue<FeedEvent> referenceEvents = new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS);
@@ -77,6 +80,19 @@ public final class History {
         }
         sqlWrites.add(write);
         raiseAcknowledgedPosition(new Position(write.timestamp(), -1));
+    }
+
+    /** Call before the transactions are sent. */
+    public synchronized void recordSourceTransactions(List<List<Change>> transactions) {
+        sourceTransactions.addAll(transactions);
+    }
+
+    public synchronized boolean hasSourceTransactions() {
+        return !sourceTransactions.isEmpty();
+    }
+
+    public synchronized List<Change> takeSourceTransaction() {
+        return sourceTransactions.remove();
     }
 
     public synchronized void recordObservation(Observation observation) {

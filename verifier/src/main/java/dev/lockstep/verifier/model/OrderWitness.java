@@ -8,7 +8,8 @@ import java.util.Map;
 /**
  * A one-row table that every transaction updates, so that the feed reveals the serial order that the cluster chose.
  *
- * <p>A producer's transaction increments {@code applied_count}. A SQL transaction has no index in its acknowledgment,
+ * <p>A producer's transaction increments {@code applied_count}, and a source's {@code source_count}.
+ * A SQL transaction has no index in its acknowledgment,
  * and no way to resolve an unknown outcome, so it appends {@code ;ID@APPLIED_COUNT} to {@code sql_log}. The checker
  * replays it at that position and then compares every table, so a false entry is a violation too.
  */
@@ -16,17 +17,20 @@ public final class OrderWitness {
     public static final String TABLE_NAME = "verify_order";
     public static final String DEFINITION = """
             CREATE TABLE verify_order (id integer PRIMARY KEY, applied_count bigint NOT NULL,
-                sql_count bigint NOT NULL, sql_log text NOT NULL);
+                sql_count bigint NOT NULL, sql_log text NOT NULL, source_count bigint NOT NULL);
             """;
 
     private static final ImmutableMap<String, String> KEY = ImmutableMap.of("id", "0");
     private static final int LOG_LENGTH = 600;
 
     /** Creates the row; it belongs in the first transaction. */
-    public static final Change INITIAL_ROW =
-            Change.createInsert(TABLE_NAME, Map.of("id", "0", "applied_count", "0", "sql_count", "0", "sql_log", ""));
+    public static final Change INITIAL_ROW = Change.createInsert(
+            TABLE_NAME, Map.of("id", "0", "applied_count", "0", "sql_count", "0", "sql_log", "", "source_count", "0"));
 
     public static final Change INCREMENT = Change.createUpdate(TABLE_NAME, KEY, Map.of(), Map.of("applied_count", "1"));
+
+    public static final Change SOURCE_INCREMENT =
+            Change.createUpdate(TABLE_NAME, KEY, Map.of(), Map.of("source_count", "1"));
 
     /** A SQL transaction that was applied after {@code appliedCount} transactions of producers. */
     public record Entry(long transactionId, long appliedCount) {}
@@ -45,8 +49,8 @@ public final class OrderWitness {
                 TABLE_NAME, KEY, Map.of("sql_count", row.getValue(2), "sql_log", row.getValue(3)), Map.of());
     }
 
-    public static long getAppliedCount(Row row) {
-        return Long.parseLong(row.getValue(1));
+    public static long getSourceCount(Row row) {
+        return Long.parseLong(row.getValue(4));
     }
 
     /** Returns the entries that follow the first {@code previousCount} ones. */

@@ -56,6 +56,11 @@ public final class FileWorkload implements Workload {
     }
 
     @Override
+    public List<Change> generateCommutingTransaction(Random random) {
+        return List.of();
+    }
+
+    @Override
     public void close() throws IOException {
         traffic.close();
     }

@@ -98,6 +98,11 @@ public final class FreightWorkload implements Workload {
         return changes;
     }
 
+    @Override
+    public List<Change> generateCommutingTransaction(Random random) {
+        return createMoves(random, 1);
+    }
+
     private boolean isLargeTransactionDue() {
         long previousNanos = largeTransactionNanos.get();
         long nanos = System.nanoTime();

@@ -21,6 +21,9 @@ public interface Workload extends Closeable {
     /** Returns a transaction for the SQL interface, which may select rows by other columns than the primary key. */
     List<Change> generateSqlTransaction(Random random);
 
+    /** Returns a transaction whose effect does not depend on its order among the others. */
+    List<Change> generateCommutingTransaction(Random random);
+
     @Override
     default void close() throws IOException {}
 }

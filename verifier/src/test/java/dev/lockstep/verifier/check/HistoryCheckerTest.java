@@ -67,13 +67,13 @@ final class HistoryCheckerTest {
             jars = Selection.selectAll(oracle.getSchema().getMirror("jars"));
         }
         acknowledgeTransaction(10, 0, List.of(OrderWitness.INITIAL_ROW, createInsert("1"), createInsert("2")));
-        publishTables(10, "0", "0", "0,0,0,");
+        publishTables(10, "0", "0", "0,0,0,,0");
     }
 
     @Test
     void acceptsValidHistory() throws InterruptedException {
         acknowledgeTransaction(20, 0, TRANSFER);
-        publishTables(20, "-5", "5", "0,0,0,");
+        publishTables(20, "-5", "5", "0,0,0,,0");
         recordRead(10, 20, Optional.of(createRows("1,-5", "2,5").getDigest()));
         history.recordObservation(new Observation.Succession("feed", 10, 20));
 
@@ -84,15 +84,15 @@ final class HistoryCheckerTest {
     @Test
     void detectsPartialTransaction() throws InterruptedException {
         acknowledgeTransaction(20, 0, TRANSFER);
-        publishTables(20, "-5", "0", "0,0,0,");
-        publishTables(30, "-5", "5", "0,0,0,");
+        publishTables(20, "-5", "0", "0,0,0,,0");
+        publishTables(30, "-5", "5", "0,0,0,,0");
         assertViolations(ATOMIC_DURABLE_COMMITS);
     }
 
     @Test
     void detectsLostTransaction() throws InterruptedException {
         acknowledgeTransaction(20, 0, TRANSFER);
-        publishTables(20, "0", "0", "0,0,0,");
+        publishTables(20, "0", "0", "0,0,0,,0");
         assertViolations(ATOMIC_DURABLE_COMMITS);
     }
 
@@ -105,14 +105,14 @@ final class HistoryCheckerTest {
     @Test
     void detectsTransactionAppliedTwice() throws InterruptedException {
         acknowledgeTransaction(20, 0, TRANSFER);
-        publishTables(20, "-10", "10", "0,0,0,");
+        publishTables(20, "-10", "10", "0,0,0,,0");
         assertViolations(ATOMIC_DURABLE_COMMITS);
     }
 
     @Test
     void waitsForUnresolvedSubmission() throws InterruptedException {
         Acknowledgments batch = submitTransaction(TRANSFER);
-        publishTables(20, "-5", "5", "0,0,0,");
+        publishTables(20, "-5", "5", "0,0,0,,0");
         assertViolations();
         assertThat(checker.getCheckedTimestamp()).isEqualTo(10);
 
@@ -125,7 +125,7 @@ final class HistoryCheckerTest {
     void detectsCommitBeforeEarlierAcknowledgment() throws InterruptedException {
         acknowledgeTransaction(20, 1, TRANSFER);
         acknowledgeTransaction(20, 0, TRANSFER);
-        publishTables(20, "-10", "10", "0,0,0,");
+        publishTables(20, "-10", "10", "0,0,0,,0");
         assertViolations(COMMIT_ORDER);
     }
 
@@ -138,7 +138,7 @@ final class HistoryCheckerTest {
     @Test
     void detectsRetryWithAnotherPosition() throws InterruptedException {
         acknowledgeTransaction(20, 0, TRANSFER).recordReply(0, false, createReply(30, 0));
-        publishTables(20, "-5", "5", "0,0,0,");
+        publishTables(20, "-5", "5", "0,0,0,,0");
         assertViolations(EXACTLY_ONCE_INPUT);
     }
 
@@ -155,14 +155,14 @@ final class HistoryCheckerTest {
     @Test
     void detectsAcceptedMalformedTransaction() throws InterruptedException {
         submitTransaction(List.of()).recordReply(0, true, createReply(20, 0));
-        publishTables(20, "0", "0", "0,0,0,");
+        publishTables(20, "0", "0", "0,0,0,,0");
         assertViolations(EXACTLY_ONCE_INPUT);
     }
 
     @Test
     void detectsUnreportedMissedUpdate() throws InterruptedException {
         acknowledgeTransaction(20, 0, List.of(createAdd("3", "1")));
-        publishTables(20, "0", "0", "0,0,0,");
+        publishTables(20, "0", "0", "0,0,0,,0");
         assertViolations(MISSED_UPDATES);
     }
 
@@ -175,7 +175,7 @@ final class HistoryCheckerTest {
     @Test
     void detectsAcknowledgedTimestampMissingFromFeed() throws InterruptedException {
         acknowledgeTransaction(20, 0, TRANSFER);
-        publishTables(30, "-5", "5", "0,0,0,");
+        publishTables(30, "-5", "5", "0,0,0,,0");
         assertViolations(EXACTLY_ONCE_FEEDS);
     }
 
@@ -226,21 +226,21 @@ final class HistoryCheckerTest {
         recordSqlWrite(SqlWrite.Outcome.UNKNOWN, 0, List.of(createInsert("1")));
         acknowledgeTransaction(20, 0, TRANSFER);
         acknowledgeTransaction(20, 2, TRANSFER);
-        publishTables(20, "-5", "10", "0,0,1,;7@2");
+        publishTables(20, "-5", "10", "0,0,1,;7@2,0");
         assertViolations();
     }
 
     @Test
     void detectsAppliedSqlTransactionThatWasAborted() throws InterruptedException {
         recordSqlWrite(SqlWrite.Outcome.ABORTED, 0, List.of());
-        publishTables(20, "0", "0", "0,0,1,;7@1");
+        publishTables(20, "0", "0", "0,0,1,;7@1,0");
         assertViolations(ATOMIC_DURABLE_COMMITS);
     }
 
     @Test
     void detectsSqlTransactionAtAnotherTimestamp() throws InterruptedException {
         recordSqlWrite(SqlWrite.Outcome.COMMITTED, 30, TRANSFER);
-        publishTables(20, "-5", "5", "0,0,1,;7@1");
+        publishTables(20, "-5", "5", "0,0,1,;7@1,0");
         assertViolations(COMMIT_ORDER);
     }
 
@@ -248,6 +248,18 @@ final class HistoryCheckerTest {
     void detectsLostSqlTransaction() throws InterruptedException {
         recordSqlWrite(SqlWrite.Outcome.COMMITTED, 20, TRANSFER);
         publishRows(20, Map.of());
+        assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void replaysSourceTransactionsInTheirOrder() throws InterruptedException {
+        history.recordSourceTransactions(List.of(
+                List.of(createAdd("1", "1"), OrderWitness.SOURCE_INCREMENT),
+                List.of(createAdd("2", "1"), OrderWitness.SOURCE_INCREMENT)));
+        publishTables(20, "1", "0", "0,0,0,,1");
+        assertViolations();
+
+        publishTables(30, "2", "0", "0,0,0,,2");
         assertViolations(ATOMIC_DURABLE_COMMITS);
     }
 
