@@ -18,6 +18,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -181,14 +182,28 @@ final class BinaryConnection extends ChannelDuplexHandler {
             throw Connection.createUnexpectedMessageError(message);
         } else if (message instanceof Message.OpenProducer open) {
             state = State.STREAMING;
+            consolidateFlushes();
             producer = new ProducerSession(this, open);
         } else if (message instanceof Message.Subscribe subscribe) {
             state = State.STREAMING;
             fetchCatalog(catalog -> BinaryFeedSink.subscribe(this, catalog, subscribe));
         } else {
-            requests = requests == null ? new RequestSession(this) : requests;
+            if (requests == null) {
+                consolidateFlushes();
+                requests = new RequestSession(this);
+            }
             requests.handleRequest(message);
         }
+    }
+
+    /** Replies come in bursts, one for each timestamp, and a burst then takes one system call. */
+    private void consolidateFlushes() {
+        channel.pipeline()
+                .addBefore(
+                        channel.pipeline().context(decoder).name(),
+                        null,
+                        new FlushConsolidationHandler(
+                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
     }
 
     private void handleTick() {
