@@ -50,6 +50,16 @@ class ViewPlanningTest {
     }
 
     @Test
+    void prunesAJoinThatSumsAndExtremaShare() {
+        PhysicalPlan plan = planViews(
+                "SELECT region, sum(amount), max(amount) FROM stores JOIN sales USING (store_id) GROUP BY region");
+
+        assertThat(findOperators(plan, Operator.Scan.class))
+                .hasSize(2)
+                .allSatisfy(scan -> assertThat(scan.columns()).hasSize(2));
+    }
+
+    @Test
     void groupsProductsBeforeJoiningTheirFactor() {
         PhysicalPlan plan =
                 planViews("SELECT channel, sum(amount * rate) FROM sales JOIN rates USING (currency) GROUP BY channel");

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the subplans that are planned once, with all their rows and columns, instead of being merged into each consumer:
+ * Finds the subplans that are planned once, with all their rows, instead of being merged into each consumer:
  * shared subplans that need state, and projections whose inlining would grow expressions exponentially.
  */
 final class Barriers {

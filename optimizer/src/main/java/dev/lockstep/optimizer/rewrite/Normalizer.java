@@ -33,22 +33,23 @@ public final class Normalizer {
     private final StoredRelations storedRelations;
     private final Set<Rule> rules;
     private final Set<LogicalPlan> barriers;
+    private final RequiredColumns requiredColumns;
     private final IdentityHashMap<LogicalPlan, Relation> barrierRelations = new IdentityHashMap<>();
     private final PartitionedPlanner partitionedPlanner;
 
-    private Normalizer(
-            Relations relations, StoredRelations storedRelations, Set<Rule> rules, Set<LogicalPlan> barriers) {
+    private Normalizer(Relations relations, StoredRelations storedRelations, Set<Rule> rules, LogicalPlan root) {
         this.relations = relations;
         this.storedRelations = storedRelations;
         this.rules = rules;
-        this.barriers = barriers;
+        this.barriers = Barriers.find(root);
+        this.requiredColumns = new RequiredColumns(root);
         this.partitionedPlanner = new PartitionedPlanner(relations, this::select);
     }
 
     public static Relation normalize(
             LogicalPlan plan, Relations relations, StoredRelations storedRelations, Set<Rule> rules) {
         LogicalPlan expanded = CompoundOperators.expand(ClockColumns.extract(plan));
-        return new Normalizer(relations, storedRelations, rules, Barriers.find(expanded))
+        return new Normalizer(relations, storedRelations, rules, expanded)
                 .select(
                         expanded,
                         List.of(),
@@ -148,7 +149,7 @@ public final class Normalizer {
     private PlannedLeaf planLeaf(LogicalPlan plan, List<Expression> predicates, List<Integer> columns, long rowLimit) {
         List<Integer> allColumns = Scalars.listIndexes(plan.getColumnCount());
         if (barriers.contains(plan)) {
-            return new PlannedLeaf(planBarrier(plan), allColumns);
+            return new PlannedLeaf(planBarrier(plan), requiredColumns.listColumns(plan));
         }
         List<Expression> outputs = Scalars.mapAll(columns, Scalars.createColumns(0, plan.getColumnTypes())::get);
         Relation relation = switch (plan) {
@@ -174,8 +175,9 @@ public final class Normalizer {
         Relation relation = barrierRelations.get(plan);
         if (relation == null) {
             barriers.remove(plan);
-            relation = select(
-                    plan, List.of(), Scalars.createColumns(0, plan.getColumnTypes()), LogicalPlan.TopK.UNLIMITED);
+            List<Expression> outputs = Scalars.mapAll(
+                    requiredColumns.listColumns(plan), Scalars.createColumns(0, plan.getColumnTypes())::get);
+            relation = select(plan, List.of(), outputs, LogicalPlan.TopK.UNLIMITED);
             barriers.add(plan);
             barrierRelations.put(plan, relation);
         }
