@@ -57,6 +57,11 @@ After a minute the leader used 14% of a core and a follower 10%, without the com
 timestamps a second leave the code cold. Compiling with C1 only was no better: 18% and 11%. Dropping MicroRaft's empty append
 after each commit removes half of the Raft messages; its gain in CPU was not measured.
 
+A restart of the whole cluster spends little time in the protocol. In the simulation, which has no CPU cost, results are fresh 0.9 s
+after the last process starts; 1.9 s if the sequencers come last, and 2.9 s with one log node unreachable. For 12 processes at scale
+0.01 on a machine with a load average of 80, it took 11 s: 6 s to start the JVMs, 1 s to pass the gate and elect a leader, 3 s to
+restore, and 1 s to replay.
+
 ## Failures
 
 - **An unreachable floor.** Two members restarted and took their floor from the third's uncommitted entries. Its file was

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 
 /** One client's calls to the log nodes on one lane. It tracks which nodes are unresponsive and ranks those last. */
 final class LogPeers {
-    /** An unresponsive node is tried again after this long, in case it has recovered. */
-    private static final long RETRY_UNRESPONSIVE_MILLIS = 2_000;
+    /** An unresponsive node is tried again, at the price of one hedge delay, after this many hedge delays. */
+    private static final int RETRY_HEDGE_DELAY_COUNT = 20;
 
     private static final class Silence {
         long startMillis;
@@ -66,7 +66,8 @@ final class LogPeers {
         long nowMillis = getEnvironment().getClock().getMonotonicMillis();
         return silence != null
                 && nowMillis - silence.startMillis >= getHedgeDelay().toMillis()
-                && nowMillis - silence.lastCallMillis < RETRY_UNRESPONSIVE_MILLIS;
+                && nowMillis - silence.lastCallMillis
+                        < RETRY_HEDGE_DELAY_COUNT * getHedgeDelay().toMillis();
     }
 
     <Q, R> void call(
