@@ -17,6 +17,17 @@ smallest first, because an exchange rate that arrived last would join with all o
 
 The cost is that a view over a large existing join duplicates that join until the switch.
 
+Measured beside the 250 treasury views at scale 0.1, on 4 shards with 1,500 transactions per step (4.3 ms at the median):
+
+| New view | Steps | Longest step | State afterward |
+|---|---|---|---|
+| Sum and maximum over postings, accounts and customers | 55 | 124 ms | about 700 MB more |
+| Sum over one product's accounts | 30 | 75 ms | about 20 MB more |
+
+The first attempt at the first view never finished. The join that its sum and its maximum share was planned with every
+column, the balance included, so each balance update emitted all postings of its account again. Shared subplans now keep
+only the columns that their consumers read.
+
 The shards agree on the end without stored state: a finished shard tells shard 0 at every step, and shard 0 announces the
 switch in the step in which it hears from all. That takes three stages, fewer than most plans have anyway.
 

@@ -56,4 +56,5 @@ The state of lookup joins was the largest single gain; see [append-only-join-sta
 ## What remains
 
 The profile is flat: no method has more than 9%, and cache misses in probes and appends are about a quarter. The first
-step that brings traffic to a cold process takes 350-500 ms, to compile its loops.
+step that brings traffic to a cold process takes 350-500 ms, to compile its loops. A settlement of 200,000
+rows takes 80-90 ms on 4 threads at scale 0.1, against 45 ms on one for hand-written code.
