@@ -35,5 +35,8 @@ group count be pending, while the workload's DDL restarted every such change; it
 also showed that no run ever switched layouts. `RescalingSimulationTest` now stops the DDL, aims its faults at the switch, and
 requires the change to finish.
 
-That test found a limit that remains: a recovery keeps the number of groups. With one replica, a drain and an aborted switch left
+Later a draining worker was made to stay for 65 s, until its successor can answer `AS OF` as far back. Drains are now checked
+separately, with a timeout of 75 s.
+
+The rescaling test found a limit that remains: a recovery keeps the number of groups. With one replica, a drain and an aborted switch left
 three groups with two usable workers, and output stalled. The test now shrinks only with two replicas.

@@ -15,12 +15,16 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Watches the workers' status, and adds and drains workers and log nodes. */
 final class ClusterOperator {
     private static final int OPERATION_COUNT = 3;
     private static final int MAX_DELAY_MILLIS = 18_000;
+    /** Extends the recovery timeout just beyond {@link StateStore#HISTORY_MILLIS}. */
+    private static final Duration DRAIN_ALLOWANCE = Duration.ofSeconds(15);
+
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
     private final SimulatedCluster cluster;
@@ -86,6 +90,17 @@ final class ClusterOperator {
                 Invariant.RECOVERY,
                 "the layouts to switch",
                 () -> workerStatus.pendingGroupCount() == null);
+    }
+
+    /** A draining worker stays until its successor can answer reads as far back, unless a rescaling replaces it. */
+    void waitUntilDrained() {
+        BooleanSupplier isDrained = () -> workerStatus.pendingGroupCount() != null
+                || workerStatus.workers().stream()
+                        .noneMatch(worker -> worker.state() == WorkerClusterStatus.State.DRAINING);
+        if (!isDrained.getAsBoolean()) {
+            simulation.runFor(DRAIN_ALLOWANCE);
+        }
+        Scenario.waitUntil(simulation, Invariant.RECOVERY, "the drains to finish", isDrained);
     }
 
     private void resizeRole(NodeRole role) {

@@ -113,6 +113,7 @@ public final class EngineWorkload implements Workload {
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
         Scenario.waitUntil(
                 simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersRecovered);
+        operator.waitUntilDrained();
         if (shape.resizing() == EngineShape.Resizing.SWITCHING_LAYOUTS_AT_FIRST_FAULTS) {
             schemaChanger.setSuspended(true);
             operator.waitUntilRescaled();
@@ -128,8 +129,7 @@ public final class EngineWorkload implements Workload {
                         .map(node -> status.findWorker(node.getAddress()))
                         .allMatch(worker -> worker != null
                                 && switch (worker.state()) {
-                                    case SERVING, SPARE, DRAINED -> true;
-                                    case DRAINING -> isRescaling;
+                                    case SERVING, SPARE, DRAINING, DRAINED -> true;
                                     case CATCHING_UP -> isRescaling && worker.replicaGroup() == null;
                                     // A former straggler is kept out of the groups for minutes.
                                     case STRAGGLING -> worker.replicaGroup() == null;
