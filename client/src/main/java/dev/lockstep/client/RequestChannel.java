@@ -53,6 +53,11 @@ final class RequestChannel implements Connection.Handler {
     RequestChannel(Connector connector) {
         this.connector = connector;
         this.eventLoop = connector.selectEventLoop();
+        // Between two connection attempts there is no socket whose close would fail the requests.
+        eventLoop
+                .terminationFuture()
+                .addListener(
+                        _ -> handleDisconnect(new LockstepException(ErrorCode.UNAVAILABLE, "the client is closed")));
     }
 
     CompletableFuture<Reply> sendRead(LongFunction<Message> messageFactory, Duration timeout) {

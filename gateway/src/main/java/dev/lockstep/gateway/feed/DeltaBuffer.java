@@ -12,6 +12,8 @@ import java.util.Map;
  * encoded once, for all the subscribers that share it.
  */
 final class DeltaBuffer {
+    static final long MAX_MERGED_WORD_COUNT = 64 << 20;
+
     private static final int MIN_CONSOLIDATION_ROW_COUNT = 2048;
     private static final int MAX_RETAINED_CAPACITY = 1 << 16;
 
@@ -22,6 +24,8 @@ final class DeltaBuffer {
     boolean isShared;
 
     int subscriberCount;
+    /** Set when a long interval or error has made the sum too large. The rows are lost, so the feeds must end. */
+    boolean hasOverflowed;
 
     private final Map<FeedFormat, List<EncodedRows>> encodings = new HashMap<>(2);
     private Batch rows;
@@ -47,6 +51,7 @@ final class DeltaBuffer {
             lastTimestamp = timestamp;
             if (rows.getRowCount() >= consolidationRowCount) {
                 consolidate(consolidator);
+                discardIfTooLarge();
             }
             isConsolidated = rows.isEmpty();
         }
@@ -56,6 +61,7 @@ final class DeltaBuffer {
     /** Adds the rows of a buffer from another pool. */
     void importRows(DeltaBuffer source, ValuePool sourcePool, ValuePool pool) {
         rows = source.rows;
+        hasOverflowed = source.hasOverflowed;
         isConsolidated = source.isConsolidated;
         for (long[] column : rows.getColumns()) {
             for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -87,6 +93,14 @@ final class DeltaBuffer {
             encodings.clear();
             rows = rows.getWeights().length > MAX_RETAINED_CAPACITY ? new Batch(rows.getColumnCount()) : rows;
             rows.clear();
+        }
+    }
+
+    private void discardIfTooLarge() {
+        if ((long) rows.getRowCount() * (rows.getColumnCount() + 1) > MAX_MERGED_WORD_COUNT) {
+            hasOverflowed = true;
+            isShared = false;
+            rows = new Batch(rows.getColumnCount());
         }
     }
 

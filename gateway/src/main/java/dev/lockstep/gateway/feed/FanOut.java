@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -189,6 +191,12 @@ final class FanOut {
         for (DeltaBuffer buffer : member.buffers()) {
             if (buffer.topic.filterError != null) {
                 subscriber.fail(buffer.topic.createFilterFailure(buffer.topic.filterError));
+            } else if (buffer.hasOverflowed) {
+                subscriber.fail(LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the merged or withheld changes of view \"%s\" exceed %d values",
+                        buffer.topic.view.name(),
+                        DeltaBuffer.MAX_MERGED_WORD_COUNT));
             }
         }
         if (!subscriber.isClosed() && (!isDue || subscriber.isWritable())) {
