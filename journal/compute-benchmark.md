@@ -1,0 +1,69 @@
+# The compute-only benchmark, its peer and the roofline
+
+## Problem
+
+The goal is 4 times the throughput of differential dataflow on the treasury workload, from the SQL as written, which is about
+30% of a hand-specialized Java program: 1,284 ns per transaction at scale 1. The result is 2.3 to 2.5 times with 15,000
+transactions per timestamp, and 20% to 25% of that roofline. [docs/performance.md](../docs/performance.md) has all runs.
+
+## The peer
+
+We built the hand-written program against differential dataflow 0.23.0 and timely 0.29.0, with link-time optimization, native
+instructions and mimalloc. On the 32-core machine it reached 69,000 transactions/s on one thread and 359,000 on eight, close
+to the 65,000 and 310,000 to 333,000 that the goal was set from. Both systems emit 14.7 to 14.8 view deltas per transaction.
+
+The comparison favors the peer in three ways. Its input is decoded rows with their old values, so it keeps no base tables; its
+text columns are small integers; and it counts its output instead of encoding it. Lockstep also keeps 60 s of undo history.
+
+## Measured cost beside the roofline
+
+Scale 1, one thread, 15,000 transactions per timestamp, from `--profile` in a run at 172,000 transactions/s. The roofline was
+measured earlier on a machine of the same kind. Nanoseconds per transaction:
+
+| Work | Roofline | Lockstep | Why it is more |
+|---|---|---|---|
+| Decoding, account update, postings table | 135 | 580 | Decoding, undo log, dirty bits; an index and a row are two cache misses |
+| Postings, kept by account | 94 | 590 | An append, its later consolidation, and a probe of the pre-joined accounts |
+| `customer_balance` | 141 | 360 | Two misses, undo log, encoded output |
+| `branch_balance` family | 103 | 500 | Summed once before the exchange and once in each of two aggregates |
+| `branch_flow` family | 130 | 410 | The same, with an undo entry for each changed sum |
+| Counterparty and exposure views | 190 | 740 | Two top-k operators and a sink each store their own copy of the exposures |
+| Balances joined with customers and branches; postings with branches | none | 740 | The roofline pre-joins both, and handles no change of either |
+| Everything else | 491 | 1,900 | About 130 small operators, the largest under 210 |
+| Total | 1,284 | 5,820 | |
+
+In a sampled profile, loads that miss the cache take about 25% of the time, and the heap hash tables that sum a timestamp's
+rows about 12%. With 8 threads the shards also wait for each other for about a quarter of each step: one shard holds the
+clearing account, one the euro rate's join, and one the global top 20.
+
+## What changed the figure
+
+| Step | Configuration | Transactions/s |
+|---|---|---|
+| First run, all rules but the pre-join | Scale 0.1, 1 thread | 96,000 |
+| Pre-joined dimensions ([shared-plan.md](shared-plan.md)) | The same | 121,000 |
+| Generated loops ([operator-execution.md](operator-execution.md)) | Scale 1, 8 threads | 496,000 |
+| Append-only join state ([append-only-join-state.md](append-only-join-state.md)) | The same | 503,000 and 578,000 |
+| Prefaulted memory and narrower postings | The same | 588,000 and 766,000 |
+| Shared index, joins without left state | The same | 483,000 to 762,000 in nine runs, beside 244,000 to 335,000 for the peer |
+
+These runs were minutes apart on shared hosts, where one binary gave both 197,000 and 335,000 at scale 0.1. Differences under
+a third therefore mean nothing here, and the smaller changes were judged by row counts and by single operators' times.
+
+## What failed
+
+- **Page faults set the pace of the first 8-thread runs.** The state grew by 400 bytes per transaction, the background thread
+  that touches new pages used a whole core, and the shards waited for 45% of their time. The benchmark now prefaults the growth
+  that its warm-up predicts, which brought the wait to about a third.
+- **Polling with yields at the barrier.** On 8 cores each stage ended 0.3 ms after its slowest shard, and we blamed parking.
+  Polling for 20 ms left that gap as it was; it vanishes on a machine with spare cores. On a busy machine each barrier then
+  cost a time slice, so the change was reverted.
+- The first check of deltas against queries failed for four TPC-H queries. A global aggregate has a row before any delta, so
+  the check has to start from the first snapshot.
+
+## What would gain most
+
+1. Rows inside the hash table for the three largest tables, so that a probe is one miss instead of two.
+2. Top-k operators and sinks that read an upstream aggregate's state, as joins now do: about 500 ns.
+3. Replicated small dimensions, which would remove the exchange by currency and its skew. That needs table sizes, which the
+   planner does not have.
