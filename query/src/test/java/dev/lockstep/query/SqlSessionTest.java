@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,6 +117,40 @@ final class SqlSessionTest {
         assertFails("SELECT * FROM accounts", ErrorCode.NUMERIC_OUT_OF_RANGE);
         run("INSERT INTO accounts VALUES (1, NULL, 0)");
         assertThat(run("SELECT * FROM total")).containsExactly("50.00");
+    }
+
+    @Test
+    void reportsEachAbsentKeyThatAnUpdateNames() {
+        run("UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2, 1, 7)");
+        run("UPDATE accounts SET balance = balance * 2 WHERE id IN (1, 2, 8) AND owner IS NULL");
+        run("UPDATE accounts SET balance = 0 WHERE id = 3 AND balance < 0 OR id = 9");
+        run("DELETE FROM accounts WHERE id IN (1, 3) AND balance < 0; DELETE FROM accounts WHERE id IN (5, 6)");
+        assertThat(run("SELECT balance FROM accounts ORDER BY id")).containsExactly("11.00", "42.00", "30.00");
+        assertThat(run("SELECT key FROM lockstep.missed_updates ORDER BY key"))
+                .containsExactly("id = 7", "id = 8", "id = 9");
+    }
+
+    @Test
+    void writesToALongListOfKeys() {
+        String ids = IntStream.range(2, 10_002).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        run("UPDATE accounts SET balance = balance + 1 WHERE id IN (" + ids + ")");
+        assertThat(run("SELECT * FROM total; SELECT count(*) FROM lockstep.missed_updates"))
+                .containsExactly("62.00", "9998");
+        run("DELETE FROM accounts WHERE id IN (" + ids + ")");
+        assertThat(run("SELECT id FROM accounts")).containsExactly("1");
+    }
+
+    @Test
+    void writesToListsOfCompositeKeys() {
+        run("""
+            CREATE TABLE seats (hall text, seat integer, price integer, PRIMARY KEY (seat, hall));
+            INSERT INTO seats VALUES ('a', 1, 0), ('a', 2, 0), ('b', 1, 0), ('b', 2, 0);
+            UPDATE seats SET price = price + 1 WHERE (hall, seat) IN (('a', 1), ('b', 2));
+            UPDATE seats SET price = price + 10 WHERE hall = 'a' AND seat IN (1, 2);
+            UPDATE seats SET price = price + 100 WHERE hall = 'b' OR hall = 'a' AND seat = 2;
+            DELETE FROM seats WHERE hall IN ('b', 'c') AND seat = 1;
+            """);
+        assertThat(run("SELECT price FROM seats ORDER BY hall, seat")).containsExactly("11", "110", "101");
     }
 
     @Test

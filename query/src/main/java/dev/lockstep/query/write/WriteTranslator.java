@@ -41,25 +41,34 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
 
     public String addUpdate(Statement.Update update) {
         TableDefinition table = update.table().definition();
-        List<Literal> key = update.key();
-        if (key == null) {
+        Statement.KeySelection selection = update.selection();
+        if (selection == null) {
             writes.addChange(ChangeShape.forUpdateWhere(table, createRule(update.assignments(), update.predicate())));
-        } else if (!tryAddPlainUpdate(table, key, update.assignments())) {
-            addChange(
-                    table, ChangeShape.forUpdateByRule(table, createRule(update.assignments(), Expressions.TRUE)), key);
+            return "UPDATE 1";
         }
-        return "UPDATE 1";
+        ChangeShape ruleShape = null;
+        for (List<Literal> key : selection.keys()) {
+            if (ruleShape == null && !(selection.isExact() && tryAddPlainUpdate(table, key, update.assignments()))) {
+                Expression predicate = selection.isExact() ? Expressions.TRUE : update.predicate();
+                ruleShape = ChangeShape.forUpdateByRule(table, createRule(update.assignments(), predicate));
+            }
+            if (ruleShape != null) {
+                addChange(table, ruleShape, key);
+            }
+        }
+        return "UPDATE " + selection.keys().size();
     }
 
     public String addDelete(Statement.Delete delete) {
         TableDefinition table = delete.table().definition();
-        List<Literal> key = delete.key();
-        if (key == null) {
+        Statement.KeySelection selection = delete.selection();
+        if (selection == null || !selection.isExact()) {
             writes.addChange(ChangeShape.forDeleteWhere(table, Expressions.bindNow(delete.predicate(), nowTimestamp)));
-        } else {
-            addChange(table, ChangeShape.forDelete(table), key);
+            return "DELETE 1";
         }
-        return "DELETE 1";
+        ChangeShape shape = ChangeShape.forDelete(table);
+        selection.keys().forEach(key -> addChange(table, shape, key));
+        return "DELETE " + selection.keys().size();
     }
 
     public String addTruncate(Statement.Truncate truncate) {

@@ -81,7 +81,7 @@ final class WriteBinder {
                 context, table.columns(), List.of(update.table().alias()));
         Expression predicate = binder.bindPredicate(update.where());
         return new Statement.Update(
-                table, bindAssignments(table, update.assignments(), binder), predicate, findKey(table, predicate));
+                table, bindAssignments(table, update.assignments(), binder), predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
     }
 
     Statement bindDelete(DeleteSyntax delete) {
@@ -89,7 +89,7 @@ final class WriteBinder {
         Expression predicate = new RowExpressionBinder(
                         context, table.columns(), List.of(delete.table().alias()))
                 .bindPredicate(delete.where());
-        return new Statement.Delete(table, predicate, findKey(table, predicate));
+        return new Statement.Delete(table, predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
     }
 
     private Statement.@Nullable ConflictAction bindConflict(CatalogTable table, String alias, ConflictSyntax conflict) {
@@ -129,37 +129,6 @@ final class WriteBinder {
             }
         }
         return assignments;
-    }
-
-    /** Returns the key if the predicate consists of one equality with a constant for each key column. */
-    private static @Nullable List<Literal> findKey(CatalogTable table, Expression predicate) {
-        List<Integer> primaryKey = table.definition().primaryKey();
-        if (primaryKey.isEmpty() || Expressions.splitConjuncts(predicate).size() != primaryKey.size()) {
-            return null;
-        }
-        List<Literal> key = new ArrayList<>();
-        for (int index : primaryKey) {
-            ColumnReference column =
-                    new ColumnReference(index, table.columns().get(index).type());
-            Plans.findEquatedValues(predicate, column)
-                    .flatMap(value -> convertExactly(value, column.type()))
-                    .findFirst()
-                    .ifPresent(key::add);
-        }
-        return key.size() == primaryKey.size() ? key : null;
-    }
-
-    /** Returns a constant as a value of the column's type, unless it is NULL or the type cannot hold it unchanged. */
-    private static Stream<Literal> convertExactly(Expression value, DataType type) {
-        boolean isConstant = value instanceof Literal literal && literal.value() != null;
-        if (isConstant
-                && Coercions.coerce(value, type, CoercionContext.ASSIGNMENT) instanceof Literal converted
-                && ((type.isInteger() && value.type().isInteger())
-                        || converted.equals(value)
-                        || Calls.bind(ScalarFunction.EQUAL, converted, value).equals(Expressions.TRUE))) {
-            return Stream.of(converted);
-        }
-        return Stream.empty();
     }
 
     private CatalogTable getWritableTable(String name) {

@@ -55,21 +55,25 @@ public sealed interface Statement {
             @Nullable ConflictAction onConflict) implements Statement {}
 
     /**
-     * Updates the rows for which {@code predicate} is true. All expressions refer to the old row.
+     * The primary keys that a predicate names. No row with another key satisfies it.
      *
-     * @param key the primary key's values, in key order, if {@code predicate} selects exactly that key and nothing else
+     * @param keys distinct keys, each with its values in key order
+     * @param isExact whether every row with one of {@code keys} satisfies the predicate
      */
+    record KeySelection(List<List<Literal>> keys, boolean isExact) {}
+
+    /** Updates the rows for which {@code predicate} is true. All expressions refer to the old row. */
     record Update(
             CatalogTable table,
             List<Assignment> assignments,
             Expression predicate,
-            @Nullable List<Literal> key) implements Statement {}
+            @Nullable KeySelection selection) implements Statement {}
 
-    /** Deletes the rows for which {@code predicate} is true; {@code key} is as in {@link Update}. */
+    /** Deletes the rows for which {@code predicate} is true. */
     record Delete(
             CatalogTable table,
             Expression predicate,
-            @Nullable List<Literal> key) implements Statement {}
+            @Nullable KeySelection selection) implements Statement {}
 
     record Truncate(List<CatalogTable> tables) implements Statement {}
 

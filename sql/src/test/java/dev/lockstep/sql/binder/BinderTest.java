@@ -1,5 +1,6 @@
 package dev.lockstep.sql.binder;
 
+import dev.lockstep.sql.statement.Statement.KeySelection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -96,11 +97,16 @@ class BinderTest {
     }
 
     @Test
-    void extractsKeyOnlyFromExactKeyEquality() {
-        assertThat(bindDelete("7 = id").key()).containsExactly(new Literal(7L, DataType.BIGINT));
-        for (String predicate :
-                List.of("id = 7.5", "id = NULL", "id = 7 AND balance > 0", "id = 7 OR id = 8", "id = 1e30")) {
-            assertThat(bindDelete(predicate).key()).as(predicate).isNull();
+    void extractsTheKeysThatAPredicateNames() {
+        List<Literal> seven = List.of(new Literal(7L, DataType.BIGINT));
+        List<Literal> eight = List.of(new Literal(8L, DataType.BIGINT));
+        assertThat(bindDelete("7 = id").selection()).isEqualTo(new KeySelection(List.of(seven), true));
+        assertThat(bindDelete("id IN (7, 8, 7)").selection()).isEqualTo(new KeySelection(List.of(seven, eight), true));
+        assertThat(bindDelete("id IN (7, 8) AND id IN (8, 9)").selection())
+                .isEqualTo(new KeySelection(List.of(eight), true));
+        assertThat(bindDelete("id = 7 AND balance > 0").selection()).isEqualTo(new KeySelection(List.of(seven), false));
+        for (String predicate : List.of("id = 7.5", "id = NULL", "id = 7 OR balance > 0", "id <> 7", "id = 1e30")) {
+            assertThat(bindDelete(predicate).selection()).as(predicate).isNull();
         }
     }
 

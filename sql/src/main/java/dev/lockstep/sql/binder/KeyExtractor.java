@@ -1,0 +1,147 @@
+package dev.lockstep.sql.binder;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.And;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.sql.statement.Statement.KeySelection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the primary keys that a WHERE clause names, so that a write looks them up instead of scanning its table, and an
+ * update of an absent one is reported. A condition is reduced to a set of partial keys, each a map from column index to
+ * value, of which every matching row has one. Null stands for a condition that does not restrict the key.
+ */
+final class KeyExtractor {
+    /** Bounds the work on conjunctions of lists, whose partial keys multiply. */
+    private static final long MAX_COMBINATION_COUNT = 250_000;
+
+    private final List<Integer> primaryKey;
+    private long combinationCount;
+    private boolean isExact = true;
+
+    private KeyExtractor(List<Integer> primaryKey) {
+        this.primaryKey = primaryKey;
+    }
+
+    /** Returns null unless {@code predicate} restricts every column of {@code primaryKey} to constants. */
+    static @Nullable KeySelection extractKeys(List<Integer> primaryKey, Expression predicate) {
+        KeyExtractor extractor = new KeyExtractor(primaryKey);
+        Set<Map<Integer, Literal>> partialKeys = extractor.reduceCondition(predicate);
+        if (partialKeys == null) {
+            return null;
+        }
+        List<List<Literal>> keys = new ArrayList<>();
+        for (Map<Integer, Literal> valuesByColumn : partialKeys) {
+            if (valuesByColumn.size() < primaryKey.size()) {
+                return null;
+            }
+            keys.add(primaryKey.stream().map(valuesByColumn::get).toList());
+        }
+        return new KeySelection(keys, extractor.isExact);
+    }
+
+    private @Nullable Set<Map<Integer, Literal>> reduceCondition(Expression condition) {
+        Set<Map<Integer, Literal>> partialKeys =
+                switch (condition) {
+                    case And and -> reduceConjunction(and.operands());
+                    case Or or -> reduceDisjunction(or.operands());
+                    case Case search when !Expressions.isFallible(search) -> reduceSearch(search);
+                    case Call call when call.function() == ScalarFunction.EQUAL -> reduceEquality(call.arguments());
+                    default -> null;
+                };
+        isExact &= partialKeys != null;
+        return partialKeys;
+    }
+
+    private @Nullable Set<Map<Integer, Literal>> reduceConjunction(List<Expression> operands) {
+        Set<Map<Integer, Literal>> product = null;
+        for (Expression operand : operands) {
+            Set<Map<Integer, Literal>> partialKeys = reduceCondition(operand);
+            if (partialKeys == null) {
+                continue;
+            }
+            combinationCount += product == null ? 0 : (long) product.size() * partialKeys.size();
+            if (combinationCount > MAX_COMBINATION_COUNT) {
+                return null;
+            }
+            product = product == null ? partialKeys : combineKeys(product, partialKeys);
+        }
+        return product;
+    }
+
+    private @Nullable Set<Map<Integer, Literal>> reduceDisjunction(List<Expression> operands) {
+        Set<Map<Integer, Literal>> union = new LinkedHashSet<>();
+        for (Expression operand : operands) {
+            Set<Map<Integer, Literal>> partialKeys = reduceCondition(operand);
+            if (partialKeys == null) {
+                return null;
+            }
+            union.addAll(partialKeys);
+        }
+        return union;
+    }
+
+    /** A long IN list is bound as a binary search in nested CASE expressions. */
+    private @Nullable Set<Map<Integer, Literal>> reduceSearch(Case search) {
+        isExact = false;
+        List<Expression> results = new ArrayList<>();
+        search.branches().forEach(branch -> results.add(branch.result()));
+        results.add(search.otherwise());
+        return reduceDisjunction(results);
+    }
+
+    private @Nullable Set<Map<Integer, Literal>> reduceEquality(List<Expression> arguments) {
+        for (int side = 0; side < 2; side++) {
+            if (arguments.get(side) instanceof ColumnReference column && primaryKey.contains(column.index())) {
+                Literal value = convertExactly(arguments.get(1 - side), column.type());
+                return value == null ? null : Set.of(Map.of(column.index(), value));
+            }
+        }
+        return null;
+    }
+
+    /** Returns the unions of the pairs that agree on their common columns. */
+    private static Set<Map<Integer, Literal>> combineKeys(
+            Set<Map<Integer, Literal>> leftKeys, Set<Map<Integer, Literal>> rightKeys) {
+        Set<Map<Integer, Literal>> combinedKeys = new LinkedHashSet<>();
+        for (Map<Integer, Literal> left : leftKeys) {
+            for (Map<Integer, Literal> right : rightKeys) {
+                Map<Integer, Literal> combined = new HashMap<>(left);
+                combined.putAll(right);
+                if (combined.entrySet().containsAll(left.entrySet())) {
+                    combinedKeys.add(combined);
+                }
+            }
+        }
+        return combinedKeys;
+    }
+
+    /** Returns a constant as a value of {@code type}, or null if it is NULL or the type cannot hold it unchanged. */
+    private static @Nullable Literal convertExactly(Expression value, DataType type) {
+        boolean isConstant = value instanceof Literal literal && literal.value() != null;
+        if (isConstant
+                && Coercions.coerce(value, type, CoercionContext.ASSIGNMENT) instanceof Literal converted
+                && ((type.isInteger() && value.type().isInteger())
+                        || converted.equals(value)
+                        || Calls.bind(ScalarFunction.EQUAL, converted, value).equals(Expressions.TRUE))) {
+            return converted;
+        }
+        return null;
+    }
+}
