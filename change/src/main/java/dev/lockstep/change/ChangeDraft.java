@@ -64,8 +64,11 @@ public final class ChangeDraft {
     /** Puts a word of the column's type and the builder's pool. */
     public ChangeDraft putWord(Role role, int column, long word) {
         if (roles[column] != null) {
+            boolean isKeyUpdate = (roles[column] == Role.KEY) != (role == Role.KEY);
             throw createError(
-                    ErrorCode.DUPLICATE_COLUMN, column, "is given more than once, or is a key that is updated");
+                    ErrorCode.DUPLICATE_COLUMN,
+                    column,
+                    isKeyUpdate ? "is in the key and cannot be updated" : "is given more than once");
         }
         checkers[column].checkWord(word, role == Role.ADDEND, builder.getPool());
         roles[column] = role;

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
@@ -85,7 +86,7 @@ public final class StatusReport {
                     fields.put("state", node.state() == NodeStatus.State.DOWN ? "stopped" : "running");
                 }
                 fields.put("health", formatConstant(node.state()));
-                node.attributes().forEach(fields::putIfAbsent);
+                node.attributes().forEach((name, text) -> fields.putIfAbsent(name, parseAttribute(text)));
             }
             nodesByAddress.forEach((address, fields) ->
                     fields.computeIfPresent("is_leader", (_, _) -> address.equals(status.leader())));
@@ -125,6 +126,15 @@ public final class StatusReport {
             }
             return fields;
         });
+    }
+
+    /** Heartbeats carry attributes as text; the report has JSON booleans and numbers. */
+    private static Object parseAttribute(String text) {
+        if (text.equals("true") || text.equals("false")) {
+            return Boolean.parseBoolean(text);
+        }
+        Long number = Longs.tryParse(text);
+        return number == null ? text : number;
     }
 
     private static String formatConstant(Enum<?> constant) {

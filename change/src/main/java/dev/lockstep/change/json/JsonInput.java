@@ -1,5 +1,6 @@
 package dev.lockstep.change.json;
 
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -35,6 +36,11 @@ public final class JsonInput {
     public static LockstepException toLockstepException(JsonProcessingException failure) {
         ErrorCode code =
                 failure instanceof StreamConstraintsException ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_REQUEST;
-        return new LockstepException(code, "invalid JSON: " + failure.getOriginalMessage(), failure);
+        return new LockstepException(code, "invalid JSON: " + describeFailure(failure), failure);
+    }
+
+    /** Jackson's message for a truncated value describes its own configuration. */
+    private static String describeFailure(JsonProcessingException failure) {
+        return failure instanceof JsonEOFException ? "unexpected end of input" : failure.getOriginalMessage();
     }
 }

@@ -132,7 +132,7 @@ public final class JsonTransactionReader {
         } else {
             throw createError(
                     "op=\"" + operation
-                            + "\" with these fields is not an insert with row, an update with key, set and add, or a delete with key");
+                            + "\" is unknown or has the wrong fields: insert takes row, update takes key, set and add, and delete takes key");
         }
     }
 

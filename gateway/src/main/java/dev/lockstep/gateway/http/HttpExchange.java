@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -109,6 +110,12 @@ final class HttpExchange {
             return Optional.ofNullable(JsonSupport.MAPPER.readValue(bytes, type))
                     .orElseThrow(() ->
                             new LockstepException(ErrorCode.INVALID_REQUEST, "the request body must be a JSON object"));
+        } catch (UnrecognizedPropertyException unknown) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "unknown field \"%s\", expected one of %s",
+                    unknown.getPropertyName(),
+                    unknown.getKnownPropertyIds());
         } catch (JsonProcessingException malformed) {
             throw JsonInput.toLockstepException(malformed);
         } catch (CharConversionException malformed) {
