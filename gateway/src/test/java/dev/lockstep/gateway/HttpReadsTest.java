@@ -55,6 +55,12 @@ class HttpReadsTest {
     }
 
     @Test
+    void namesTheInvalidFieldOfARequest() {
+        assertThat(query(",'asof':1").getJson().at("/error/message").asText()).startsWith("unknown field \"asof\"");
+        assertThat(query(",'as_of':'x'").getJson().at("/error/message").asText()).startsWith("field \"as_of\"");
+    }
+
+    @Test
     void refusesWritesInQueriesAndUnfinishedBlocksInScripts() {
         assertThat(http.post("/v1/query", "{'queries':['DELETE FROM %s']}".formatted(table))
                         .getError())

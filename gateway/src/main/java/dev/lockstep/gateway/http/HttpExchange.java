@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -110,17 +111,24 @@ final class HttpExchange {
             return Optional.ofNullable(JsonSupport.MAPPER.readValue(bytes, type))
                     .orElseThrow(() ->
                             new LockstepException(ErrorCode.INVALID_REQUEST, "the request body must be a JSON object"));
-        } catch (UnrecognizedPropertyException unknown) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_REQUEST,
-                    "unknown field \"%s\", expected one of %s",
-                    unknown.getPropertyName(),
-                    unknown.getKnownPropertyIds());
+        } catch (MismatchedInputException mismatch) {
+            throw new LockstepException(ErrorCode.INVALID_REQUEST, describeMismatch(mismatch), mismatch);
         } catch (JsonProcessingException malformed) {
             throw JsonInput.toLockstepException(malformed);
         } catch (CharConversionException malformed) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "the request body is not UTF-8", malformed);
         }
+    }
+
+    /** Names the field, where Jackson's message names Java classes. */
+    private static String describeMismatch(MismatchedInputException mismatch) {
+        if (mismatch instanceof UnrecognizedPropertyException unknown) {
+            return "unknown field \"%s\", expected one of %s"
+                    .formatted(unknown.getPropertyName(), unknown.getKnownPropertyIds());
+        }
+        return mismatch.getPath().isEmpty()
+                ? "the request body must be one JSON object"
+                : "field \"%s\" has a value of the wrong type".formatted(mismatch.getPath().getFirst().getFieldName());
     }
 
     void setHeader(CharSequence name, Object value) {
