@@ -45,7 +45,7 @@ public final class SegmentValidator {
      * Validates a segment.
      *
      * @param tables returns the table with an id, or throws a {@link LockstepException} if it may not be written
-     * @throws InvalidTransactionException for the first invalid transaction
+     * @throws LockstepException for the first invalid transaction
      * @throws LockstepException with PROTOCOL_VIOLATION or LIMIT_EXCEEDED if the bytes are not a segment
      */
     public SegmentSummary validate(ChangeSegment segment, IntFunction<TableDefinition> tables) {
@@ -129,15 +129,16 @@ public final class SegmentValidator {
         }
     }
 
-    private InvalidTransactionException locateFirst(@Nullable Violation[] violations, int[] transactionStarts) {
+    private LockstepException locateFirst(@Nullable Violation[] violations, int[] transactionStarts) {
         int[] nextRows = new int[violations.length];
         for (int transaction = 0; ; transaction++) {
             for (int index = transactionStarts[transaction]; index < transactionStarts[transaction + 1]; index++) {
                 int groupIndex = changes.getGroupIndex(index);
                 Violation violation = violations[groupIndex];
                 if (violation != null && violation.row() == nextRows[groupIndex]++) {
-                    return new InvalidTransactionException(
-                            transaction, index - transactionStarts[transaction], violation.error());
+                    String message = "transaction index=%d, change index=%d: %s"
+                            .formatted(transaction, index - transactionStarts[transaction], violation.error().getMessage());
+                    return new LockstepException(violation.error().getCode(), message, violation.error());
                 }
             }
         }

@@ -21,15 +21,6 @@ public final class TransactionHashes {
         return hashTransactions(segment, new ChangeList());
     }
 
-    /** Returns the hash of the transaction that consists of these chunks. */
-    public static long hashChunks(List<ChangeSegment> chunks) {
-        long hash = 0;
-        for (ChangeSegment chunk : chunks) {
-            hash = extendHash(hash, chunk);
-        }
-        return hash;
-    }
-
     /** Returns the hash of a transaction's chunks so far, given that of the earlier ones, which is 0 for none. */
     public static long extendHash(long hash, ChangeSegment chunk) {
         ChangeList changes = new ChangeList();

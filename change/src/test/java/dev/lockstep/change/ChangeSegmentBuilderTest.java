@@ -55,8 +55,8 @@ class ChangeSegmentBuilderTest {
         chunks.add(builder.buildChunk());
 
         assertThat(chunks).hasSizeGreaterThan(2);
-        assertThat(TransactionHashes.hashChunks(chunks)).isEqualTo(expected);
-        assertThat(TransactionHashes.hashChunks(chunks.reversed())).isNotEqualTo(expected);
+        assertThat(hashChunks(chunks)).isEqualTo(expected);
+        assertThat(hashChunks(chunks.reversed())).isNotEqualTo(expected);
         assertThat(builder.getPool().getValueCount()).isZero();
     }
 
@@ -68,5 +68,13 @@ class ChangeSegmentBuilderTest {
 
     private List<Long> buildHashes() {
         return Longs.asList(TransactionHashes.hashTransactions(builder.buildSegment()));
+    }
+
+    private static long hashChunks(List<ChangeSegment> chunks) {
+        long hash = 0;
+        for (ChangeSegment chunk : chunks) {
+            hash = TransactionHashes.extendHash(hash, chunk);
+        }
+        return hash;
     }
 }

@@ -62,9 +62,9 @@ class SegmentValidatorTest {
         builder.commitTransaction();
 
         assertThatThrownBy(() -> validate(builder.buildSegment()))
-                .isInstanceOfSatisfying(InvalidTransactionException.class, error -> {
+                .isInstanceOfSatisfying(LockstepException.class, error -> {
                     assertThat(error.getCode()).isEqualTo(code);
-                    assertThat(error.getTransactionIndex()).isOne();
+                    assertThat(error).hasMessageStartingWith("transaction index=1,");
                 })
                 .hasMessageContainingAll(TABLE.columns().get(column).name(), detail);
     }

@@ -100,12 +100,6 @@ public final class Expressions {
                 expression, node -> node instanceof ColumnReference column ? columns.get(column.index()) : node);
     }
 
-    /** Replaces parameter {@code i} by {@code values.get(i)}, which must have the parameter's type. */
-    public static Expression bindParameters(Expression expression, List<? extends Expression> values) {
-        return transform(
-                expression, node -> node instanceof Parameter parameter ? values.get(parameter.index()) : node);
-    }
-
     /** Replaces {@code now()} by a logical timestamp, which counts milliseconds since 1970. */
     public static Expression bindNow(Expression expression, long timestamp) {
         Literal now = new Literal(Instant.ofEpochMilli(timestamp), DataType.TIMESTAMPTZ);

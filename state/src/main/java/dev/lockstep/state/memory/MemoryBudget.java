@@ -48,10 +48,6 @@ public final class MemoryBudget implements AutoCloseable {
         HugePagePool.addPages(Math.toIntExact(sizeBytes / Libc.HUGE_PAGE_BYTES));
     }
 
-    public long getLimitBytes() {
-        return limitBytes;
-    }
-
     /** Returns the bytes of state that are held in memory, page cache aside. */
     public long getResidentBytes() {
         return residentBytes.get();
