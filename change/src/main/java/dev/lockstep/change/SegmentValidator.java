@@ -45,8 +45,8 @@ public final class SegmentValidator {
      * Validates a segment.
      *
      * @param tables returns the table with an id, or throws a {@link LockstepException} if it may not be written
-     * @throws LockstepException for the first invalid transaction
-     * @throws LockstepException with PROTOCOL_VIOLATION or LIMIT_EXCEEDED if the bytes are not a segment
+     * @throws LockstepException for the first invalid transaction, or with PROTOCOL_VIOLATION or LIMIT_EXCEEDED if the
+     *     bytes are not a segment
      */
     public SegmentSummary validate(ChangeSegment segment, IntFunction<TableDefinition> tables) {
         boolean isValid = false;
