@@ -31,7 +31,7 @@ class SqlFuzzTest {
             CREATE MATERIALIZED VIEW m ( x ) WITH ( history_retention = '1 hour' ) AS SELECT a FROM t ; DROP TABLE IF EXISTS t , n CASCADE
             COPY ( SUBSCRIBE v WITH ( filter.v = 'a > 1' , min_interval_ms = 5 ) AFTER 3 ) TO STDOUT WITH ( FORMAT csv , HEADER ) ; COPY t ( a ) FROM STDIN CSV DELIMITER ';'
             BEGIN READ ONLY ; SET LOCAL max_staleness = '1s' ; DECLARE k CURSOR FOR SELECT 1 ; FETCH 10 FROM k ; CLOSE ALL ; EXPLAIN v ; COMMIT
-            GRANT READ , WRITE ON t TO u ; ALTER USER u NOSUPERUSER ; CREATE SINK s FROM v INTO postgres WITH ( port = 1 ) ; ALTER TABLE t RESET ( retention )
+            GRANT READ , WRITE ON t TO u ; ALTER USER u NOSUPERUSER ; CREATE SINK s FROM v INTO postgres WITH ( host = 'h' , database = 'd' , user = 'u' , port = 1 ) ; ALTER TABLE t RESET ( retention )
             """;
 
     private final Catalog catalog = new TestCatalog("""
