@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything about a change but its values. A segment stores the changes of one shape together, column by column. Shapes
@@ -29,6 +30,7 @@ public final class ChangeShape {
     private final byte[] ruleBytes;
     private final byte[] bytes;
     private final long contentHash;
+    private @Nullable RowRule decodedRule;
 
     private ChangeShape(
             ChangeKind kind,
@@ -122,8 +124,14 @@ public final class ChangeShape {
     }
 
     /** Decodes the rule of a kind that has one. */
-    public RowRule decodeRule() {
-        return RowRule.decode(ruleBytes);
+    public RowRule getRule() {
+        // The rule is immutable, so a race only decodes it twice.
+        RowRule rule = decodedRule;
+        if (rule == null) {
+            rule = RowRule.decode(ruleBytes);
+            decodedRule = rule;
+        }
+        return rule;
     }
 
     /** Returns the table column that each word belongs to. */

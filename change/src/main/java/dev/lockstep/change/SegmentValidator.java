@@ -137,7 +137,10 @@ public final class SegmentValidator {
                 Violation violation = violations[groupIndex];
                 if (violation != null && violation.row() == nextRows[groupIndex]++) {
                     String message = "transaction index=%d, change index=%d: %s"
-                            .formatted(transaction, index - transactionStarts[transaction], violation.error().getMessage());
+                            .formatted(
+                                    transaction,
+                                    index - transactionStarts[transaction],
+                                    violation.error().getMessage());
                     return new LockstepException(violation.error().getCode(), message, violation.error());
                 }
             }

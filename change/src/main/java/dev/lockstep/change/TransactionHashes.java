@@ -4,7 +4,6 @@ import com.google.common.math.LongMath;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
-import java.util.List;
 
 /**
  * Content hashes of transactions, by which a retry is compared with the original. A hash is a polynomial of the hashes

@@ -47,7 +47,8 @@ final class LocalClusterIT {
         assertThat(listNodes("sequencer"))
                 .filteredOn(node -> node.get("is_leader").asBoolean())
                 .hasSize(1);
-        assertThat(listNodes("sequencer")).anyMatch(node -> node.path("caught_up").isBoolean());
+        assertThat(listNodes("sequencer"))
+                .anyMatch(node -> node.path("caught_up").isBoolean());
         assertThat(listNodes("log")).anyMatch(node -> node.path("free_bytes").isNumber());
         assertThat(listNodes("worker"))
                 .extracting(node -> node.get("replica_group").asInt())

@@ -9,7 +9,6 @@ import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expression.Or;
-import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.function.Lowering;
 import java.time.Instant;
 import java.util.BitSet;

@@ -57,7 +57,8 @@ class HttpReadsTest {
     @Test
     void namesTheInvalidFieldOfARequest() {
         assertThat(query(",'asof':1").getJson().at("/error/message").asText()).startsWith("unknown field \"asof\"");
-        assertThat(query(",'as_of':'x'").getJson().at("/error/message").asText()).startsWith("field \"as_of\"");
+        assertThat(query(",'as_of':'x'").getJson().at("/error/message").asText())
+                .startsWith("field \"as_of\"");
     }
 
     @Test

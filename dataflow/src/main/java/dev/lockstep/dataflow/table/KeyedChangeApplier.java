@@ -217,7 +217,7 @@ final class KeyedChangeApplier {
                 toStoredColumns(shape.getAddColumns()),
                 adders,
                 kind.hasRule()
-                        ? new RuleEvaluator(shape.decodeRule(), definition, table.getPool(), context.timestamp())
+                        ? new RuleEvaluator(shape.getRule(), definition, table.getPool(), context.timestamp())
                         : null);
     }
 

@@ -197,7 +197,7 @@ public final class KeylessTable extends BaseTable {
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
         RuleEvaluator rule =
-                new RuleEvaluator(group.shape().decodeRule(), getDefinition(), store.getPool(), context.timestamp());
+                new RuleEvaluator(group.shape().getRule(), getDefinition(), store.getPool(), context.timestamp());
         RowEditor editor = group.shape().getKind() == ChangeKind.DELETE_WHERE
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;

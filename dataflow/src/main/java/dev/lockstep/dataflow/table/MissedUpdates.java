@@ -41,7 +41,7 @@ final class MissedUpdates {
                     .add(column.name() + (index < firstAddendIndex ? " = " : " += ") + value);
         }
         if (shape.getKind().hasRule()) {
-            shape.decodeRule()
+            shape.getRule()
                     .assignments()
                     .forEach(assignment -> change.add(
                             table.columns().get(assignment.columnIndex()).name() + " = (expression)"));

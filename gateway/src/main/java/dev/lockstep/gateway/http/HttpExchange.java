@@ -1,10 +1,10 @@
 package dev.lockstep.gateway.http;
 
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.lockstep.change.json.JsonInput;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
@@ -128,7 +128,8 @@ final class HttpExchange {
         }
         return mismatch.getPath().isEmpty()
                 ? "the request body must be one JSON object"
-                : "field \"%s\" has a value of the wrong type".formatted(mismatch.getPath().getFirst().getFieldName());
+                : "field \"%s\" has a value of the wrong type"
+                        .formatted(mismatch.getPath().getFirst().getFieldName());
     }
 
     void setHeader(CharSequence name, Object value) {

@@ -139,7 +139,10 @@ public final class Catalog {
         if (getRelation(name) instanceof CatalogView view && view.materialized()) {
             return view;
         }
-        throw LockstepException.format(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is not a materialized view; create one that selects from it", name);
+        throw LockstepException.format(
+                ErrorCode.WRONG_OBJECT_TYPE,
+                "\"%s\" is not a materialized view; create one that selects from it",
+                name);
     }
 
     /** Throws PERMISSION_DENIED unless {@code user} holds {@code grant}. */

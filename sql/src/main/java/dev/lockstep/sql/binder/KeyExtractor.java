@@ -57,14 +57,13 @@ final class KeyExtractor {
     }
 
     private @Nullable Set<Map<Integer, Literal>> reduceCondition(Expression condition) {
-        Set<Map<Integer, Literal>> partialKeys =
-                switch (condition) {
-                    case And and -> reduceConjunction(and.operands());
-                    case Or or -> reduceDisjunction(or.operands());
-                    case Case search when !Expressions.isFallible(search) -> reduceSearch(search);
-                    case Call call when call.function() == ScalarFunction.EQUAL -> reduceEquality(call.arguments());
-                    default -> null;
-                };
+        Set<Map<Integer, Literal>> partialKeys = switch (condition) {
+            case And and -> reduceConjunction(and.operands());
+            case Or or -> reduceDisjunction(or.operands());
+            case Case search when !Expressions.isFallible(search) -> reduceSearch(search);
+            case Call call when call.function() == ScalarFunction.EQUAL -> reduceEquality(call.arguments());
+            default -> null;
+        };
         isExact &= partialKeys != null;
         return partialKeys;
     }

@@ -1,20 +1,12 @@
 package dev.lockstep.sql.binder;
 
-import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
-import dev.lockstep.expression.Expression.Literal;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.expression.binding.CoercionContext;
-import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
-import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.statement.Statement;
@@ -31,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
@@ -81,7 +72,10 @@ final class WriteBinder {
                 context, table.columns(), List.of(update.table().alias()));
         Expression predicate = binder.bindPredicate(update.where());
         return new Statement.Update(
-                table, bindAssignments(table, update.assignments(), binder), predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
+                table,
+                bindAssignments(table, update.assignments(), binder),
+                predicate,
+                KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
     }
 
     Statement bindDelete(DeleteSyntax delete) {
@@ -89,7 +83,8 @@ final class WriteBinder {
         Expression predicate = new RowExpressionBinder(
                         context, table.columns(), List.of(delete.table().alias()))
                 .bindPredicate(delete.where());
-        return new Statement.Delete(table, predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
+        return new Statement.Delete(
+                table, predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
     }
 
     private Statement.@Nullable ConflictAction bindConflict(CatalogTable table, String alias, ConflictSyntax conflict) {

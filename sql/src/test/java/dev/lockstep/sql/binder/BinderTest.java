@@ -1,6 +1,5 @@
 package dev.lockstep.sql.binder;
 
-import dev.lockstep.sql.statement.Statement.KeySelection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -15,6 +14,7 @@ import dev.lockstep.plan.logical.LogicalPlan.TableScan;
 import dev.lockstep.sql.TestCatalog;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.statement.Statement.KeySelection;
 import dev.lockstep.sql.statement.StatementDescription;
 import java.math.BigDecimal;
 import java.util.List;
