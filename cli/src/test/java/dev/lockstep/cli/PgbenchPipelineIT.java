@@ -173,6 +173,7 @@ final class PgbenchPipelineIT {
                 "--port=" + sourceServer.getPort(),
                 "--username=postgres"));
         command.addAll(List.of(arguments));
+        command.add("postgres");
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
