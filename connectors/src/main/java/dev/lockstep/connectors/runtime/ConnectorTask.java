@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import dev.lockstep.connectors.runtime.ConnectorContext.State;
 import dev.lockstep.core.LockstepException;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
@@ -73,7 +74,7 @@ public final class ConnectorTask {
     private void runAttempt() throws InterruptedException {
         try {
             connector.runAttempt();
-        } catch (SQLException | RuntimeException failure) {
+        } catch (IOException | SQLException | RuntimeException failure) {
             if (!isStopped) {
                 Thread.sleep(recordFailure(failure));
             }

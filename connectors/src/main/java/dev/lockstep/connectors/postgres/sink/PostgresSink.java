@@ -12,6 +12,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -38,7 +39,7 @@ public final class PostgresSink implements Connector {
     }
 
     @Override
-    public void runAttempt() throws SQLException, InterruptedException {
+    public void runAttempt() throws IOException, SQLException, InterruptedException {
         List<CatalogView> views = context.getRelations(CatalogView.class);
         try (Connection connection = database.connectExclusively()) {
             connection.setAutoCommit(false);
@@ -55,8 +56,8 @@ public final class PostgresSink implements Connector {
                             .toList(),
                     needsSnapshot ? null : writer.getCursor(),
                     0);
-            try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request)) {
-                copyEvents(feed, writer, views);
+            try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request); SnapshotSpool spool = new SnapshotSpool()) {
+                copyEvents(feed, spool, writer, views);
             } catch (LockstepException failure) {
                 if (failure.getCode() != ErrorCode.CURSOR_EXPIRED) {
                     throw failure;
@@ -73,8 +74,8 @@ public final class PostgresSink implements Connector {
     }
 
     /** Commits only at the end of a timestamp at which no view is in error, since an error withholds changes. */
-    private void copyEvents(FeedQueue feed, SinkWriter writer, List<CatalogView> views)
-            throws SQLException, InterruptedException {
+    private void copyEvents(FeedQueue feed, SnapshotSpool spool, SinkWriter writer, List<CatalogView> views)
+            throws IOException, SQLException, InterruptedException {
         IntervalTimer commitTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
         IntervalTimer holdTimer = new IntervalTimer(HOLD_INTERVAL);
         while (true) {
@@ -84,7 +85,7 @@ public final class PostgresSink implements Connector {
                     .reduce((_, later) -> later)
                     .orElse(null);
             for (FeedEvent event : events) {
-                writer.addEvent(event);
+                addEvent(event, spool, writer);
                 if (event == lastConsistent && (writer.hasChanges() || commitTimer.restartIfElapsed())) {
                     writer.commitChanges(event.timestamp());
                     context.reportPosition(Long.toString(event.timestamp()));
@@ -97,6 +98,19 @@ public final class PostgresSink implements Connector {
             if (writer.getCursor() != CursorTable.NO_CURSOR && holdTimer.restartIfElapsed()) {
                 holdHistory(writer.getCursor());
             }
+        }
+    }
+
+    private static void addEvent(FeedEvent event, SnapshotSpool spool, SinkWriter writer) throws IOException, SQLException {
+        if (event.isSnapshot()) {
+            spool.addParts(event);
+            if (event.isComplete()) {
+                spool.drainParts(writer);
+            }
+            return;
+        }
+        for (FeedEvent.Part part : event.parts()) {
+            writer.addRows(part.viewIndex(), part.bytes());
         }
     }
 

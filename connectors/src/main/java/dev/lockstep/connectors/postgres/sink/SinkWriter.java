@@ -2,12 +2,11 @@ package dev.lockstep.connectors.postgres.sink;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.plan.catalog.CatalogView;
-import dev.lockstep.query.feed.FeedEvent;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Applies events in database transactions, each of which starts with a compare-and-set of the cursor. */
+/** Applies deltas in database transactions, each of which starts with a compare-and-set of the cursor. */
 final class SinkWriter {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
@@ -44,12 +43,10 @@ final class SinkWriter {
         return isInTransaction || cursor == CursorTable.NO_CURSOR || getBufferedBytes() > 0;
     }
 
-    void addEvent(FeedEvent event) throws SQLException {
-        for (FeedEvent.Part part : event.parts()) {
-            tables.get(part.viewIndex()).addRows(part.bytes());
-            if (getBufferedBytes() > MAX_BUFFERED_BYTES) {
-                writeChanges();
-            }
+    void addRows(int viewIndex, byte[] encodedRows) throws SQLException {
+        tables.get(viewIndex).addRows(encodedRows);
+        if (getBufferedBytes() > MAX_BUFFERED_BYTES) {
+            writeChanges();
         }
     }
 

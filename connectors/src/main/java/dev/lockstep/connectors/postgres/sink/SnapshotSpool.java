@@ -1,0 +1,44 @@
+package dev.lockstep.connectors.postgres.sink;
+
+import com.google.common.io.FileBackedOutputStream;
+import dev.lockstep.query.feed.FeedEvent;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.sql.SQLException;
+
+/**
+ * Takes a snapshot at the feed's pace, into a temporary file if it is large. The workers keep a timestamp readable for
+ * about a minute, which is less than the database may need for it.
+ */
+final class SnapshotSpool implements AutoCloseable {
+    private static final int MAX_MEMORY_BYTES = 1 << 20;
+
+    private final FileBackedOutputStream storage = new FileBackedOutputStream(MAX_MEMORY_BYTES);
+    private final DataOutputStream output = new DataOutputStream(storage);
+    private long partCount;
+
+    void addParts(FeedEvent event) throws IOException {
+        for (FeedEvent.Part part : event.parts()) {
+            output.writeInt(part.viewIndex());
+            output.writeInt(part.bytes().length);
+            output.write(part.bytes());
+            partCount++;
+        }
+    }
+
+    /** Passes on the parts, and deletes them. */
+    void drainParts(SinkWriter writer) throws IOException, SQLException {
+        try (DataInputStream input = new DataInputStream(storage.asByteSource().openBufferedStream())) {
+            for (; partCount > 0; partCount--) {
+                writer.addRows(input.readInt(), input.readNBytes(input.readInt()));
+            }
+        }
+        storage.reset();
+    }
+
+    @Override
+    public void close() throws IOException {
+        storage.reset();
+    }
+}
