@@ -141,7 +141,7 @@ final class PostgresConnectorsIT {
     }
 
     @Test
-    void leavesAForeignTableAloneAndRebuildsADroppedOne() throws Exception {
+    void leavesAForeignTableAloneAndNoticesAMovedCursor() throws Exception {
         postgres.execute("CREATE TABLE copies.answer AS SELECT 7 AS value");
         lockstep.execute("CREATE MATERIALIZED VIEW answer AS SELECT 42 AS value");
         createSink("answer");
@@ -152,6 +152,12 @@ final class PostgresConnectorsIT {
         lockstep.execute("DROP SINK answer");
         createSink("answer");
         postgres.waitForRows("SELECT value FROM copies.answer", List.of("42"));
+
+        postgres.execute("""
+                UPDATE copies.lockstep_cursors SET cursor_timestamp = 0 WHERE table_name = 'answer';
+                UPDATE copies.answer SET value = 7""");
+        postgres.waitForRows("SELECT value FROM copies.answer", List.of("42"));
+        waitUntil(() -> assertThat(cluster.getConnectorStatus("answer", "last_error")).contains("the cursor is no longer"));
     }
 
     @Test
