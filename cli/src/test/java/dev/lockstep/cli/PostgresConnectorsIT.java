@@ -157,7 +157,8 @@ final class PostgresConnectorsIT {
                 UPDATE copies.lockstep_cursors SET cursor_timestamp = 0 WHERE table_name = 'answer';
                 UPDATE copies.answer SET value = 7""");
         postgres.waitForRows("SELECT value FROM copies.answer", List.of("42"));
-        waitUntil(() -> assertThat(cluster.getConnectorStatus("answer", "last_error")).contains("the cursor is no longer"));
+        waitUntil(() ->
+                assertThat(cluster.getConnectorStatus("answer", "last_error")).contains("the cursor is no longer"));
     }
 
     @Test

@@ -56,7 +56,8 @@ public final class PostgresSink implements Connector {
                             .toList(),
                     needsSnapshot ? null : writer.getCursor(),
                     0);
-            try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request); SnapshotSpool spool = new SnapshotSpool()) {
+            try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request);
+                    SnapshotSpool spool = new SnapshotSpool()) {
                 copyEvents(feed, spool, writer, views);
             } catch (LockstepException failure) {
                 if (failure.getCode() != ErrorCode.CURSOR_EXPIRED) {
@@ -101,7 +102,8 @@ public final class PostgresSink implements Connector {
         }
     }
 
-    private static void addEvent(FeedEvent event, SnapshotSpool spool, SinkWriter writer) throws IOException, SQLException {
+    private static void addEvent(FeedEvent event, SnapshotSpool spool, SinkWriter writer)
+            throws IOException, SQLException {
         if (event.isSnapshot()) {
             spool.addParts(event);
             if (event.isComplete()) {
