@@ -50,7 +50,7 @@ checks that at every timestamp of the feed each partition shows exactly a prefix
 ```
 
 One connector drains a backlog on a local cluster with 2 workers. The time runs until a reader sees the checked result, and
-includes the connector's start, about 1 s. PostgreSQL runs without fsync. The 32 cores were shared, at a load average of
+for Kafka and the snapshots includes `CREATE` and the connector's start. PostgreSQL runs without fsync. The 32 cores were shared, at a load average of
 about 80. The three runs share a cluster, so the first includes JIT compilation. The bottlenecks have not been profiled.
 
 | Connector | Work | Per second, runs 1, 2 and 3 |
