@@ -1,5 +1,6 @@
 package dev.lockstep.benchmarks.compute;
 
+import java.time.Duration;
 import com.google.common.collect.Sets;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.core.ErrorCode;
@@ -67,11 +68,11 @@ public final class ComputeBenchmark {
         List<InputGenerator.Step> steps =
                 input.generateTraffic(backend.getTimestamp(), warmUpStepCount + options.getMeasuredStepCount());
         log.printf(
-                "Running %d timestamps of %d transactions on %d threads%n",
+                "Running up to %d timestamps of %d transactions on %d threads%n",
                 steps.size(), options.transactionsPerTimestamp(), options.threadCount());
-        warmUp(steps.subList(0, warmUpStepCount));
+        int firstMeasuredIndex = warmUp(steps.subList(0, warmUpStepCount));
         log.println("Measuring after the warm-up");
-        measureSteps(steps.subList(warmUpStepCount, steps.size()), checker);
+        measureSteps(steps.subList(firstMeasuredIndex, firstMeasuredIndex + options.getMeasuredStepCount()), checker);
 
         log.println("Comparing views with their queries");
         figures.put(
@@ -104,16 +105,17 @@ public final class ComputeBenchmark {
     }
 
     /**
-     * Also makes the memory resident by which the state will grow. A hypervisor that supplies pages on their first touch
+     * Returns the number of steps that it ran. Also makes the memory resident by which the state will grow. A hypervisor that supplies pages on their first touch
      * would otherwise set the pace.
      */
-    private void warmUp(List<InputGenerator.Step> steps) {
+    private int warmUp(List<InputGenerator.Step> steps) {
         long startBytes = getStateBytes();
-        steps.forEach(this::runStep);
+        int stepCount = runSteps(steps, options.maxDuration().dividedBy(2)).length;
         long expectedGrowthBytes =
-                Math.max(0, getStateBytes() - startBytes) / Math.max(1, steps.size()) * options.getMeasuredStepCount();
+                Math.max(0, getStateBytes() - startBytes) / Math.max(1, stepCount) * options.getMeasuredStepCount();
         MemoryBudget.prefault(expectedGrowthBytes);
         figures.put("prefaulted_bytes", expectedGrowthBytes);
+        return stepCount;
     }
 
     private void measureSteps(List<InputGenerator.Step> steps, OutputChecker checker) {
@@ -123,11 +125,13 @@ public final class ComputeBenchmark {
         OperatorProfile startProfile = OperatorProfile.collect(engine);
         long startRowCount = checker.getRowCount();
         long startSizeBytes = checker.getSizeBytes();
-        long[] stepNanos = steps.stream().mapToLong(this::runStep).sorted().toArray();
-        long transactionCount = (long) steps.size() * options.transactionsPerTimestamp();
+        long[] stepNanos = runSteps(steps, options.maxDuration());
+        Arrays.sort(stepNanos);
+        long transactionCount = (long) stepNanos.length * options.transactionsPerTimestamp();
         figures.put(
                 "transactions_per_second",
                 Math.round(transactionCount * 1e9 / Arrays.stream(stepNanos).sum()));
+        figures.put("measured_transactions", transactionCount);
         figures.put("threads", options.threadCount());
         figures.put("transactions_per_timestamp", options.transactionsPerTimestamp());
         figures.put("step_p50_ms", roundToHundredths(stepNanos[stepNanos.length / 2] / 1e6));
@@ -142,6 +146,17 @@ public final class ComputeBenchmark {
         if (options.printsProfile()) {
             OperatorProfile.collect(engine).print(startProfile, engine.getActiveCatalog(), transactionCount, log);
         }
+    }
+
+    /** Runs steps until they have taken longer than {@code maxDuration}, and returns their durations in nanoseconds. */
+    private long[] runSteps(List<InputGenerator.Step> steps, Duration maxDuration) {
+        long[] stepNanos = new long[steps.size()];
+        int stepCount = 0;
+        for (long totalNanos = 0; stepCount < steps.size() && totalNanos <= maxDuration.toNanos(); stepCount++) {
+            stepNanos[stepCount] = runStep(steps.get(stepCount));
+            totalNanos += stepNanos[stepCount];
+        }
+        return Arrays.copyOf(stepNanos, stepCount);
     }
 
     /** Returns the step's duration in nanoseconds. */

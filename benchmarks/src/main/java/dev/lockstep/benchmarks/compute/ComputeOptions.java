@@ -10,6 +10,7 @@ import java.util.Set;
  * The settings of a compute-only run.
  *
  * @param threadCount the number of shards, each with a thread
+ * @param maxDuration ends the measurement before {@code measuredTransactionCount}; half of it ends the warm-up
  * @param checkDuration how long to compare further views with their queries, after the workload's principal views
  * @param disabledRules optimizer rules to turn off, to measure their gain
  * @param printsProfile whether to print the time and the state size of each operator
@@ -19,6 +20,7 @@ public record ComputeOptions(
         int transactionsPerTimestamp,
         long warmUpTransactionCount,
         long measuredTransactionCount,
+        Duration maxDuration,
         Duration checkDuration,
         Set<Rule> disabledRules,
         boolean printsProfile) {

@@ -41,6 +41,14 @@ final class ComputeBenchmarkTest {
                         "checked_views", SqlParser.parse(workload.getViewsSql()).size());
     }
 
+    @Test
+    void endsTheMeasurementAtItsMaxDuration() {
+        ComputeReport report = runBenchmark(new InventoryWorkload(0.002, 1), Set.of(), Duration.ZERO);
+
+        assertThat(report.failures()).isEmpty();
+        assertThat(report.figures()).containsEntry("measured_transactions", 500L);
+    }
+
     @ParameterizedTest
     @EnumSource(Rule.class)
     void resultsDoNotDependOnAnOptimizerRule(Rule rule) {
@@ -74,7 +82,11 @@ final class ComputeBenchmarkTest {
     }
 
     private static ComputeReport runBenchmark(Workload workload, Set<Rule> disabledRules) {
-        ComputeOptions options = new ComputeOptions(2, 500, 1000, 5000, Duration.ofHours(1), disabledRules, true);
+        return runBenchmark(workload, disabledRules, Duration.ofHours(1));
+    }
+
+    private static ComputeReport runBenchmark(Workload workload, Set<Rule> disabledRules, Duration maxDuration) {
+        ComputeOptions options = new ComputeOptions(2, 500, 1000, 5000, maxDuration, Duration.ofHours(1), disabledRules, true);
         return ComputeBenchmark.run(
                 workload, options, new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
     }

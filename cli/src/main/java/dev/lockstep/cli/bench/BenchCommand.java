@@ -115,7 +115,7 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Workload workload = workloadOptions.createWorkload(isLoaded);
         if (computeOptions.isSelected()) {
-            return computeOptions.runBenchmark(workload, isJson);
+            return computeOptions.runBenchmark(workload, duration, isJson);
         }
         LocalCluster cluster = dataDirectory == null ? null : new LocalCluster(dataDirectory);
         if (url != null) {

@@ -28,7 +28,7 @@ final class ComputeOnlyOptions {
     @Option(
             names = "--transaction-count",
             paramLabel = "N",
-            description = "Compute-only: measured transactions, after half as many of warm-up.")
+            description = "Compute-only: measured transactions, unless --duration ends first, after half as many of warm-up.")
     private long transactionCount = 6_000_000;
 
     @Option(
@@ -53,12 +53,13 @@ final class ComputeOnlyOptions {
         return isSelected;
     }
 
-    int runBenchmark(Workload workload, boolean isJson) throws IOException {
+    int runBenchmark(Workload workload, Duration maxDuration, boolean isJson) throws IOException {
         ComputeOptions options = new ComputeOptions(
                 threadCount,
                 transactionsPerTimestamp,
                 transactionCount / 2,
                 transactionCount,
+                maxDuration,
                 checkDuration,
                 disabledRules,
                 printsProfile);

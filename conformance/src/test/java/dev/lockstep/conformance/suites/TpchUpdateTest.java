@@ -23,6 +23,7 @@ class TpchUpdateTest {
                 orderCount / 6,
                 orderCount / 3,
                 Duration.ofHours(1),
+                Duration.ofHours(1),
                 Set.of(),
                 Boolean.getBoolean("lockstep.tpch.profile"));
 
