@@ -20,9 +20,9 @@ final class SessionTransaction {
     private final Waiter waiter;
     private final PendingWrites writes;
     private final SessionSettings settings;
-    private final long startTimestamp = System.currentTimeMillis();
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
+    private @Nullable Long nowTimestamp;
 
     /** {@code writes} is empty; sessions reuse its buffers between transactions. */
     SessionTransaction(Backend backend, Waiter waiter, PendingWrites writes, SessionSettings settings) {
@@ -32,9 +32,12 @@ final class SessionTransaction {
         this.settings = settings;
     }
 
-    /** Returns the value of {@code now()} outside views: the snapshot's timestamp, or the time of the start. */
+    /** Returns {@code now()} for writes. The first write fixes it, to the snapshot's timestamp or else the clock. */
     long getNowTimestamp() {
-        return snapshot != null ? snapshot.timestamp() : startTimestamp;
+        if (nowTimestamp == null) {
+            nowTimestamp = snapshot != null ? snapshot.timestamp() : System.currentTimeMillis();
+        }
+        return nowTimestamp;
     }
 
     PendingWrites openWrites() {

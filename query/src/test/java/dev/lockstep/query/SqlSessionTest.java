@@ -154,6 +154,15 @@ final class SqlSessionTest {
     }
 
     @Test
+    void givesAllWritesOfATransactionOneValueOfNow() {
+        run("CREATE TABLE events (at timestamptz)");
+        String timestamp = run("SHOW last_commit_timestamp").getFirst();
+        run("BEGIN; INSERT INTO events VALUES (now()); SELECT * FROM total AS OF " + timestamp);
+        run("INSERT INTO events VALUES (now()); COMMIT");
+        assertThat(run("SELECT count(*) FROM events GROUP BY at")).containsExactly("2");
+    }
+
+    @Test
     void roundsTheSumRatherThanTheAddend() {
         run("UPDATE accounts SET balance = balance - 0.005 WHERE id = 1");
         assertThat(run("SELECT balance FROM accounts WHERE id = 1")).containsExactly("10.00");
