@@ -60,11 +60,6 @@ public record ClientConfiguration(
                 Duration.ofSeconds(30));
     }
 
-    public ClientConfiguration withGateways(List<InetSocketAddress> addresses) {
-        return new ClientConfiguration(
-                addresses, userName, password, isTls, trustedCertificateFile, threadCount, requestTimeout);
-    }
-
     public ClientConfiguration withThreadCount(int count) {
         return new ClientConfiguration(
                 gateways, userName, password, isTls, trustedCertificateFile, count, requestTimeout);

@@ -67,11 +67,6 @@ public final class WorkerNode {
         context.getEnvironment().getScheduler().scheduleRepeating(Exchange.REPAIR_INTERVAL, this::repairReplicas);
     }
 
-    /** Returns this process's own client. */
-    public SequencerClient getSequencerClient() {
-        return context.sequencers();
-    }
-
     public WorkerStatus getStatus() {
         WorkerConfiguration configuration = context.configuration();
         MemoryBudget budget = configuration.memoryBudget();

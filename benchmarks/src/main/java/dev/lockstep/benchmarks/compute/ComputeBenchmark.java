@@ -1,6 +1,5 @@
 package dev.lockstep.benchmarks.compute;
 
-import java.time.Duration;
 import com.google.common.collect.Sets;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.core.ErrorCode;
@@ -18,6 +17,7 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -86,7 +86,8 @@ final class ComputeBenchmarkTest {
     }
 
     private static ComputeReport runBenchmark(Workload workload, Set<Rule> disabledRules, Duration maxDuration) {
-        ComputeOptions options = new ComputeOptions(2, 500, 1000, 5000, maxDuration, Duration.ofHours(1), disabledRules, true);
+        ComputeOptions options =
+                new ComputeOptions(2, 500, 1000, 5000, maxDuration, Duration.ofHours(1), disabledRules, true);
         return ComputeBenchmark.run(
                 workload, options, new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
     }

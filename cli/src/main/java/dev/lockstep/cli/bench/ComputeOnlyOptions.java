@@ -28,7 +28,8 @@ final class ComputeOnlyOptions {
     @Option(
             names = "--transaction-count",
             paramLabel = "N",
-            description = "Compute-only: measured transactions, unless --duration ends first, after half as many of warm-up.")
+            description =
+                    "Compute-only: measured transactions, unless --duration ends first, after half as many of warm-up.")
     private long transactionCount = 6_000_000;
 
     @Option(

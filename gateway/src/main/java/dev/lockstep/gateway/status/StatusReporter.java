@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,6 @@ public final class StatusReporter {
     private final IngestService ingest;
     private final Timer publicationTimer;
     private final LongArrayList latenciesMillis = new LongArrayList();
-    private volatile Map<String, String> nodeAttributes = Map.of();
     private long publicationP99Millis;
     private long transactionsPerSecond;
     private long sampledTransactionCount;
@@ -80,11 +78,6 @@ public final class StatusReporter {
         sampledMillis = environment.getClock().getMonotonicMillis();
         sequencer.setAttributes(this::getAttributes);
         environment.getScheduler().scheduleRepeating(SAMPLE_INTERVAL, this::takeSample);
-    }
-
-    /** Adds values, such as the node's ports, to those that its heartbeats publish. Thread-safe. */
-    public void setNodeAttributes(Map<String, String> attributes) {
-        nodeAttributes = attributes;
     }
 
     public void recordPublication(long timestamp) {
@@ -144,9 +137,7 @@ public final class StatusReporter {
     }
 
     private Map<String, String> getAttributes() {
-        Map<String, String> attributes = new TreeMap<>(nodeAttributes);
-        attributes.put(RATE_ATTRIBUTE, Long.toString(transactionsPerSecond));
-        return attributes;
+        return Map.of(RATE_ATTRIBUTE, Long.toString(transactionsPerSecond));
     }
 
     private void takeSample() {

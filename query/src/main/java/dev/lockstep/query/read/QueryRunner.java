@@ -54,11 +54,11 @@ public final class QueryRunner {
         int columnCount = select.columns().size();
         long limit = query != null ? query.limit() : Long.MAX_VALUE;
         if (query != null && !isSorted) {
-            return new ResultCursor(streamRows(query, true), columnCount, limit, pool);
+            return new ExpandingCursor(streamRows(query, true), columnCount, limit, pool);
         }
         QueryMemory.Reservation reservation = QueryMemory.PROCESS.openReservation();
         try {
-            return new ResultCursor(materializeRows(select, query, reservation), columnCount, limit, pool);
+            return new ExpandingCursor(materializeRows(select, query, reservation), columnCount, limit, pool);
         } catch (RuntimeException failure) {
             reservation.close();
             throw failure;

@@ -19,6 +19,6 @@ public final class TextRows {
         return new Rows(
                 tag,
                 List.of(new Column(columnName, DataType.TEXT, false)),
-                new ResultCursor(RowSource.of(rows), 1, lines.size(), pool));
+                new ExpandingCursor(RowSource.of(rows), 1, lines.size(), pool));
     }
 }

@@ -86,9 +86,9 @@ final class Aggregates {
             case "count" -> count(countedValue);
             case "sum" ->
                 value.type().equals(DataType.REAL)
-                        ? Coercions.coerce(sum(countedValue), DataType.REAL, CoercionContext.EXPLICIT)
-                        : sum(countedValue);
-            case "avg" -> Calls.bindAverage(sum(countedValue), count(countedValue));
+                        ? Coercions.coerce(createSum(countedValue), DataType.REAL, CoercionContext.EXPLICIT)
+                        : createSum(countedValue);
+            case "avg" -> Calls.bindAverage(createSum(countedValue), count(countedValue));
             case "min" -> findExtremum(AggregateFunction.MIN, value);
             case "max" -> findExtremum(AggregateFunction.MAX, value);
             case "bool_and", "every" -> Expressions.not(testAny(true));
@@ -106,7 +106,7 @@ final class Aggregates {
         return primitives.create(AggregateFunction.COUNT, List.of(applyFilter(value)), DataType.BIGINT);
     }
 
-    private Expression sum(Expression value) {
+    private Expression createSum(Expression value) {
         if (!isNumber(value.type()) && value.type().kind() != TypeKind.INTERVAL) {
             throw createUndefinedFunction();
         }
@@ -141,9 +141,9 @@ final class Aggregates {
         }
         Expression value = castToNumeric(widenReal(argument));
         Expression count = castToNumeric(count(value));
-        Expression sum = sum(value);
-        Expression numerator =
-                Calls.bind(ScalarFunction.SUBTRACT, multiply(count, sum(multiply(value, value))), multiply(sum, sum));
+        Expression sum = createSum(value);
+        Expression numerator = Calls.bind(
+                ScalarFunction.SUBTRACT, multiply(count, createSum(multiply(value, value))), multiply(sum, sum));
         Expression degreesOfFreedom =
                 call.name().endsWith("_pop") ? count : Calls.bind(ScalarFunction.SUBTRACT, count, ONE);
         Expression variance = Calls.bind(ScalarFunction.DIVIDE, numerator, multiply(count, degreesOfFreedom));

@@ -8,7 +8,7 @@ import dev.lockstep.query.RowCursor;
 import org.jspecify.annotations.Nullable;
 
 /** Turns weighted rows into result rows: repeats each by its weight, drops trailing columns and throws error values. */
-final class ResultCursor implements RowCursor {
+final class ExpandingCursor implements RowCursor {
     private static final int MAX_BATCH_ROW_COUNT = 4096;
 
     private final RowSource source;
@@ -19,7 +19,7 @@ final class ResultCursor implements RowCursor {
     private int inputRow;
     private long emittedCopyCount;
 
-    ResultCursor(RowSource source, int columnCount, long limit, ValuePool pool) {
+    ExpandingCursor(RowSource source, int columnCount, long limit, ValuePool pool) {
         this.source = source;
         this.pool = pool;
         output = new Batch(columnCount);
