@@ -38,6 +38,7 @@ p99 went from 26 ms to 27-30 ms.
   time, and so needed a minute to give up on a deleted checkpoint.
 - On 200 machines, 14 of 15 log nodes ran out of their 1 GB heap while gateways caught up from history. Each peer's send queue
   was bounded, but not their sum, nor the reads at the disk. Reads now share 48 MB in each lane, wait briefly for it, and are then refused.
-- Repair sent 4 blobs at a time, and so moved only 200 small blobs a second to a busy disk. It now sends 2 MB at a time.
+- Repair sent 4 blobs at a time, and so moved only 200 small blobs a second to a busy disk. Sending 2 MB at a time
+  put up to 512 reads ahead of the live appends of a slow disk, which one seed in 10,000 caught. A window now has at most 32 blobs.
 - Sequencers started on empty directories form a new cluster, whose garbage fence would have deleted the old cluster's blobs
   after 10 minutes. A log node now records its cluster and refuses another.

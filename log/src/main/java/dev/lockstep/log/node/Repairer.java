@@ -38,6 +38,10 @@ final class Repairer {
     private static final int BATCH_SIZE = 512;
     private static final int MAX_QUEUED_COUNT_PER_CALL = 16_384;
     private static final long COPY_WINDOW_BYTES = 2 << 20;
+
+    /** The reads of a window queue on their files ahead of live appends, which matters on a slow disk. */
+    private static final int COPY_WINDOW_COUNT = 32;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** The blobs that one owner has not confirmed yet. Each owner has its own, so a dead one blocks no other. */
@@ -138,7 +142,8 @@ final class Repairer {
             return completedFuture(null);
         }
         List<CompletableFuture<?>> copies = new ArrayList<>();
-        for (long sizeBytes = 0; blobs.hasNext() && sizeBytes < COPY_WINDOW_BYTES; ) {
+        for (long sizeBytes = 0;
+                blobs.hasNext() && sizeBytes < COPY_WINDOW_BYTES && copies.size() < COPY_WINDOW_COUNT; ) {
             BlobId blob = blobs.next();
             sizeBytes += store.getSliceBytes(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES));
             copies.add(store.readBlob(blob)
