@@ -104,6 +104,8 @@ class HttpReadsTest {
         execute(IntStream.range(0, rowCount)
                 .mapToObj(id -> "(" + id + ", 1, repeat('x', 100))")
                 .collect(Collectors.joining(",", "INSERT INTO %s VALUES ", "")));
+        assertThat(cluster.administrator.query("SELECT count(*) FROM " + view).getValue(0, 0))
+                .isEqualTo((long) rowCount);
 
         try (EventStream stream = http.subscribe("views=" + view)) {
             assertThat(getChanges(stream.readEvent())).hasSize(rowCount);
