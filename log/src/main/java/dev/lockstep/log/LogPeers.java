@@ -9,7 +9,6 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +55,13 @@ final class LogPeers {
 
     /** Returns the ranking of {@code blob} with the unresponsive nodes moved to the end. */
     List<Address> getCandidates(BlobId blob) {
-        List<Address> candidates = new ArrayList<>(getPlacement().getRanking(blob));
-        candidates.sort(Comparator.comparing(this::isUnresponsive));
+        // Responsiveness changes with the clock, so it cannot serve as a sort key.
+        List<Address> candidates = new ArrayList<>();
+        List<Address> unresponsiveNodes = new ArrayList<>();
+        for (Address node : getPlacement().getRanking(blob)) {
+            (isUnresponsive(node) ? unresponsiveNodes : candidates).add(node);
+        }
+        candidates.addAll(unresponsiveNodes);
         return candidates;
     }
 
