@@ -1,0 +1,40 @@
+# Exchange topology
+
+## Problem
+
+The treasury plan has five exchanges for each timestamp. Measurements made before this project, on 200 one-core machines, gave
+167-178 ms for three all-to-all exchanges and 35 ms for a 10 x 10 grid: about 0.3 ms a message, and almost nothing a hop.
+
+## Options
+
+- **A rectangular grid** needs a group count that factors, or stand-ins for the empty cells.
+- **Ring distances in a radix**, as in Bruck's algorithm, work for any count. With plain digits a group sends to one set of
+  neighbors and hears from another, which doubles its connections and leaves acknowledgments no message to ride on.
+- **Balanced digits**, from -r/2 to r/2, make the two sets equal. This is what `ExchangeGrid` does.
+
+| Groups | Radix limit | Hops | Messages sent in one exchange, with two replicas |
+|---|---|---|---|
+| 100 | none | 1 | 198 |
+| 100 | 11 | 2 | 40 |
+| 100 | 5 | 3 | 24 |
+| 500 | 11 | 3 | 44 |
+| 500 | 5 | 4 | 32 |
+
+The table is arithmetic. The first version had a limit of 11, on the guess that hops were what mattered; the cost per message
+above says the opposite, so the limit is 5. The two limits were not compared on real machines. Up to 9 groups exchange directly,
+because there the bytes, which each hop forwards again, outweigh the messages. With the limit of 11, the busiest of 1,000
+simulated workers talked to 90 nodes, and a paused root and a killed leaf stalled publication for under 250 ms of simulated time.
+
+## Outputs
+
+Each gateway has its own tree, rooted at a random group, so no group relays for all gateways. At first both replicas sent every
+delta, which saturated one-core gateways. In trees, one replica now sends large deltas and the other a checksum. Up to 12 groups
+both still send, because the first copy is also the fastest. The gain of this change was not measured by itself.
+
+## What went wrong
+
+- Messages named their source but not their destination group. A worker that had moved to another group counted messages for its
+  old one, ended a round early and gave a wrong answer. A relay made the same mistake with its former children. The
+  whole-engine simulation found both; the worker module's own 300 seeds found neither.
+- With a timeout as the only loss detection, 5% loss cut an unreplicated cluster to 19 s of timestamps in 30 s. A message of a
+  later round now triggers the request at once.

@@ -1,0 +1,59 @@
+# Worker recovery and rescaling
+
+## How a replica catches up
+
+A restored replica needs the exchange messages since its checkpoint. Keeping them all costs memory or disk in every healthy
+second. Instead senders keep a message until both replicas of the destination have acknowledged it, up to a budget. That is next
+to nothing while healthy, and the same sliding window repairs losses and feeds a paused replica. The price is that a restarted
+replica usually waits for one fresh incremental checkpoint, 3-4 s at the peak load. If a whole group is lost, everyone goes back
+to the checkpoint.
+
+## One replica or two
+
+Scale 0.05, two groups of one shard, one worker paused for 5 s; single runs on an overloaded machine.
+
+| Replicas | Worker cores | Visible p99 | Longest stall |
+|---|---|---|---|
+| 2 | 1.64 | 121 ms | 176 ms |
+| 1 | 0.94 | 5,386 ms | 5,305 ms |
+
+Two is the default, and one is `--replicas 1`. One active replica with a standby that does not compute was not built; such a
+standby is a spare, which needs a restore of 12-15 s at scale 1 before it starts to catch up.
+
+## The timestamp interval
+
+The same load and machine, without a fault. The tails are mostly that machine's noise.
+
+| Interval | Worker cores | Visible p50 | Visible p99 |
+|---|---|---|---|
+| 10 ms | 2.25 | 79 ms | 224 ms |
+| 20 ms (default) | 1.66 | 41 ms | 113 ms |
+| 50 ms | 1.31 | 56 ms | 99 ms |
+
+## What failed at scale 1
+
+- **Checkpoint slices between steps.** Shard threads were only 43% busy, but all their idle time was at the barriers within a
+  step, and slices queued behind reads. One checkpoint of 850 MB took 144 s. With slices between stages too, increments of
+  230 MB take 2.5 s, which is the rate limit.
+- **Catching up at the live pace.** Pacing runs steps back to back, and a replica that is behind repeats the same steps at the
+  same speed: its lag grew from 39 s to 43 s. With slack between timestamps during a recovery, a lag of 14 s was gone in 26 s.
+  The slack then kept a simulated straggler afloat for ever, so a worker that does not stay caught up counts as one.
+- **Reads at old timestamps.** A lookup scans the undo entries after its timestamp, so a backlog made each one slower and never
+  cleared: a whole core in each worker, at a third of the peak load. Stale first pages are now refused, repeated requests share
+  an answer, and the scan has a bit filter.
+- **An abandoned checkpoint** makes the next one full: 1.6 GB and 22 s instead of 230 MB and 3 s. It is now written at three
+  times the rate. Tracking changes across an abandoned mark would remove the cost.
+- **G1.** Gateways paused for 29 ms at the median and up to 210 ms, and four shards a worker did not finish a run. A local
+  cluster with cores to spare uses ZGC and six shards; the two changes were not measured separately.
+
+With the data directory in memory, visible p99 at the peak is 120 ms on 11.8 cores; on the one shared disk it is 665-2,548 ms.
+The next things to try are separate disks for live and bulk blobs, and a smaller feed history. LZ4 left 51-93% of six sampled
+bulk files, so compression alone is not enough.
+
+## Rescaling
+
+Moving shards one at a time needs a fixed shard count or a protocol for splitting them. A second layout that restores by hash
+range and replays the log needs neither, as its output is the same function of the log. It costs twice the memory and CPU for
+about a minute. Checkpoints pause meanwhile, so that all its replicas start from the same one. Random faults showed that this
+kept a stale replica waiting for minutes, so a stale replica now aborts the change. On real processes at scale 0.05, growing
+from one group to two and shrinking again stalled publication for at most 304 ms.
