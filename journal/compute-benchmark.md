@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 4 times the throughput of differential dataflow on the treasury workload, from the SQL as written, which is about
-30% of a hand-specialized Java program: 1,284 ns per transaction at scale 1. The result is 2.3 to 2.5 times with 15,000
+30% of a hand-specialized Java program: 1,284 ns per transaction at scale 1. The result is 2.1 to 2.9 times with 15,000
 transactions per timestamp, and 20% to 25% of that roofline. [docs/performance.md](../docs/performance.md) has all runs.
 
 ## The peer
@@ -45,7 +45,7 @@ clearing account, one the euro rate's join, and one the global top 20.
 | Generated loops ([operator-execution.md](operator-execution.md)) | Scale 1, 8 threads | 496,000 |
 | Append-only join state ([append-only-join-state.md](append-only-join-state.md)) | The same | 503,000 and 578,000 |
 | Prefaulted memory and narrower postings | The same | 588,000 and 766,000 |
-| Shared index, joins without left state | The same | 483,000 to 762,000 in nine runs, beside 244,000 to 335,000 for the peer |
+| Shared index, joins without left state | The same | 483,000 to 762,000 in ten runs and 124,000 in one, beside 204,000 to 335,000 for the peer |
 
 These runs were minutes apart on shared hosts, where one binary gave both 197,000 and 335,000 at scale 0.1. Differences under
 a third therefore mean nothing here, and the smaller changes were judged by row counts and by single operators' times.
