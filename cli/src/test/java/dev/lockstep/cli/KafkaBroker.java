@@ -13,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** One Kafka broker and controller in a process of its own, on free loopback ports. One of them requires SASL. */
@@ -91,6 +94,20 @@ final class KafkaBroker {
         Map<String, Object> allSettings = new HashMap<>(settings);
         allSettings.put("bootstrap.servers", getAddress());
         return new KafkaProducer<>(allSettings, new StringSerializer(), new StringSerializer());
+    }
+
+    /** Returns a consumer of committed records, from the first. */
+    Consumer<String, String> createConsumer() {
+        return new KafkaConsumer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        getAddress(),
+                        "isolation.level",
+                        "read_committed",
+                        "auto.offset.reset",
+                        "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer());
     }
 
     private static List<String> createCommand(String... arguments) {

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * A workload whose correct states are known. Record n of a partition inserts the entry n, sets the partition's last
@@ -33,6 +36,7 @@ final class KafkaLedger implements AutoCloseable {
     static final int PARTITION_COUNT = 3;
     private static final int BATCH_RECORD_COUNT = 10;
 
+    private final KafkaBroker broker;
     private final Database lockstep;
     private final long startTimestamp;
     private final AtomicLong committedNumber = new AtomicLong();
@@ -41,16 +45,17 @@ final class KafkaLedger implements AutoCloseable {
 
     /** Creates the topic and the schema, and starts producing. */
     KafkaLedger(KafkaBroker broker, Database lockstep) throws Exception {
+        this.broker = broker;
         this.lockstep = lockstep;
         broker.createTopic(TOPIC, PARTITION_COUNT);
         lockstep.execute(SCHEMA);
         startTimestamp = readTimestamp();
         traffic = CompletableFuture.runAsync(
-                () -> produceRecords(broker), Thread.ofPlatform().daemon()::start);
+                this::produceRecords, Thread.ofPlatform().daemon()::start);
     }
 
     static ProducerRecord<String, String> createRecord(int partition, long number) {
-        return new ProducerRecord<>(TOPIC, partition, null, """
+        return new ProducerRecord<>(TOPIC, partition, Long.toString(number), """
                 {"changes":[{"op":"insert","table":"entries","row":{"partition_index":%1$d,"number":%2$d}},\
                 {"op":"update","table":"heads","key":{"partition_index":%1$d},"set":{"last_number":%2$d},"add":{"balance":%2$d}}]}\
                 """.formatted(partition, number));
@@ -72,16 +77,41 @@ final class KafkaLedger implements AutoCloseable {
     /** Checks that at every timestamp each partition shows exactly a growing prefix of its records, and at last all. */
     void verifyHistory() throws Exception {
         lockstep.waitForRows("SELECT DISTINCT last_number FROM heads", List.of(committedNumber.toString()));
-        long endTimestamp = readTimestamp();
-        Map<Long, Long> numbersByPartition = new HashMap<>();
-        for (long[] row : readInsertedSummaries(endTimestamp)) {
-            long number = row[1];
-            long sum = number * (number + 1) / 2;
-            assertThat(row).containsExactly(row[0], number, sum, number, sum, number);
-            assertThat(number).isGreaterThan(numbersByPartition.getOrDefault(row[0], 0L));
-            numbersByPartition.put(row[0], number);
+        List<long[]> summaries = readInsertedSummaries(readTimestamp());
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            List<long[]> expectedRows = computePrefixSummaries(partition);
+            long previousCount = 0;
+            for (long[] row : summaries) {
+                if (row[0] == partition) {
+                    assertThat(row[3]).isBetween(previousCount + 1, (long) expectedRows.size());
+                    assertThat(row).containsExactly(expectedRows.get((int) row[3] - 1));
+                    previousCount = row[3];
+                }
+            }
+            assertThat(previousCount).isEqualTo(expectedRows.size());
         }
-        assertThat(numbersByPartition.values()).hasSize(PARTITION_COUNT).containsOnly(committedNumber.get());
+    }
+
+    /**
+     * Returns the summary after each committed record. The topic is the reference, not the producer's acknowledgments:
+     * a killed broker can omit a transaction's marker, so that it shares the outcome of the next.
+     */
+    private List<long[]> computePrefixSummaries(int partition) {
+        List<long[]> summaries = new ArrayList<>();
+        long sum = 0;
+        long maxNumber = 0;
+        try (Consumer<String, String> consumer = broker.createConsumer()) {
+            consumer.assign(List.of(new TopicPartition(TOPIC, partition)));
+            while (maxNumber < committedNumber.get()) {
+                for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofSeconds(1))) {
+                    long number = Long.parseLong(record.key());
+                    sum += number;
+                    maxNumber = Math.max(maxNumber, number);
+                    summaries.add(new long[] {partition, number, sum, summaries.size() + 1, sum, maxNumber});
+                }
+            }
+        }
+        return summaries;
     }
 
     private List<long[]> readInsertedSummaries(long endTimestamp) throws SQLException {
@@ -120,7 +150,7 @@ final class KafkaLedger implements AutoCloseable {
         }
     }
 
-    private void produceRecords(KafkaBroker broker) {
+    private void produceRecords() {
         try (Producer<String, String> producer =
                 broker.createProducer(Map.of("transactional.id", TOPIC, "transaction.timeout.ms", 300_000))) {
             producer.initTransactions();
