@@ -42,10 +42,10 @@ on every attempt. The snapshot is now spooled to a file first; that size has not
 `lockstep verify` needs each transaction's timestamp and index, which a Kafka producer never learns. `KafkaLedger` instead
 checks that at every timestamp of the feed each partition shows exactly a prefix of its committed records.
 
-Its first reference was the producer's acknowledgments, and one run of four lacked 10 acknowledged records of one
-partition. The broker's log had no commit marker after them (offsets 4609 to 4618): the next transaction's records came
-first, the broker was killed, and the abort after its restart covered both. Kafka itself had aborted them, so the reference
-is now what an independent `read_committed` consumer reads.
+Its first reference was the producer's acknowledgments, and one run of four lacked 10 acknowledged records.
+The broker's log had no commit marker after them (offsets 4609 to 4618): the next transaction's records came
+first, the broker was killed, and the abort after its restart covered both. Kafka's own abort index listed them in all
+three partitions, so the reference is now what an independent `read_committed` consumer reads.
 
 ## Throughput
 
