@@ -19,6 +19,7 @@ it does not charge for CPU time or heap.
 | One gateway at 100%, the others idle | CPU by machine | The client sent all 2,000 lookups/s on one connection | Concurrent reads spread over the gateways |
 | 14 of 15 log nodes ran out of heap | A heap histogram: 900 MB of byte arrays and 70,000 queued entries | Gateways caught new subscribers up from history, and each request fanned out to all groups and their blobs | Reads are bounded in bytes and refused beyond that; recent history is served from the workers' memory |
 | One-core gateways fell 40 s behind | CPU at 100%, a third of it in the tunnel; catch-up ran at 5 to 10 MB/s | Every gateway decodes the deltas of nearly all views | Relayed deltas are sent once instead of twice. That was not enough, and the measured runs use 4 gateways with 8 cores. |
+| With 33 log nodes, gateways and workers halted within a minute | The stack trace in a gateway's log | The ranking of log nodes sorted by a key that read the clock; the sort checks its comparator only from 32 elements | A partition instead of a sort |
 
 The benchmark itself changed once: subscribers first connected under full load, which mixed a snapshot storm into the
 warm-up and never finished at this size. They now connect during a pause, and `--snapshots-at` measures the storm. That
@@ -33,6 +34,6 @@ latency goal by a factor of 4. A pause is masked, but the catch-up after it is n
 
 1. Give each view to a subset of the gateways, or filter large views on the workers, so that a gateway's work follows its
    subscribers rather than the whole output.
-2. Pipeline timestamps through the stages. A worker was about 45% idle, waiting on 18 hops in a row.
+2. Pipeline timestamps through the stages. A worker was about 45% idle, waiting on about 15 hops in a row.
 3. Throttle a resumed replica's catch-up, which competes with its neighbors' live messages.
 4. The acknowledgment's p99 is 1.6 s, most of the tail. Its cause was not profiled.
