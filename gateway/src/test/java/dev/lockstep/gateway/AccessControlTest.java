@@ -16,8 +16,15 @@ import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.transport.tls.ClusterCertificates;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -217,6 +224,21 @@ class AccessControlTest {
                 assertThat(trusting.query("SELECT 1").getValue(0, 0)).isEqualTo(1L);
                 assertFailsWith(ErrorCode.AUTHENTICATION_FAILED, () -> distrusting.query("SELECT 1"));
                 assertFailsWith(ErrorCode.TIMEOUT, () -> plain.query("SELECT 1"));
+            }
+            var trust = (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(directory.resolve("own/ca.pem").toFile())
+                    .build();
+            try (HttpClient https =
+                    HttpClient.newBuilder().sslContext(trust.context()).build()) {
+                HttpRequest request = HttpRequest.newBuilder(
+                                URI.create("https://127.0.0.1:" + server.getHttpPort() + "/v1/status"))
+                        .header("authorization", TestHttpClient.encodeBasic(user, "secret"))
+                        .build();
+                assertThat(https.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                                .join()
+                                .body())
+                        .contains("\"nodes\"");
             }
             assertThatThrownBy(() -> new TestHttpClient(server.getHttpPort()).get("/health"))
                     .hasCauseInstanceOf(IOException.class);
