@@ -26,7 +26,7 @@ No wrong answer and no lost transaction. It found three faults of availability:
 |---|---|---|
 | `AS OF` 25 to 55 s back was refused after a rolling restart, with no stall | A restored replica reads back only to its checkpoint, and its peer was restarted too soon | Workers report `readable_window_ms`, and the procedure waits for it. The verifier follows the new procedure; its check is unchanged. |
 | A gateway without a catalog refused the right SQL password with `28P01` | An empty catalog has no users | It answers `57P03`, which clients retry. |
-| Draining a log node with 130 MB took almost 4 minutes, at about 200 blobs/s | Repair was bound by the number of blobs | Repair sends windows of 2 MB that share an fsync. The next drain was done within the 100 s that the workers' drain took. |
+| Draining a log node with 130 MB took over 2 minutes, at about 200 blobs/s | Repair was bound by the number of blobs | Repair sends windows of 2 MB that share an fsync. The next drain of a new cluster took 100 s, two workers included. That was not the whole cause: with 600 MB a drain later exceeded 4 minutes, at about 35 blobs/s in the end. |
 
 Two of its own mistakes showed as false violations: it dropped its views while subscribers were still reading, and it
 counted the missed updates of an earlier run on the same cluster.
