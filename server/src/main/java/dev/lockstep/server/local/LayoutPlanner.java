@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,15 +24,21 @@ final class LayoutPlanner {
     private static final Map<NodeRole, Integer> DEFAULT_COUNTS =
             Map.of(NodeRole.SEQUENCER, 3, NodeRole.LOG, 3, NodeRole.WORKER, 2, NodeRole.GATEWAY, 2);
 
-    // Below the kernel's ephemeral range, so that no outgoing connection takes a stopped node's port.
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int MIN_PORT = 10_000;
-    private static final int MAX_PORT = 32_000;
+    private static final int MIN_PORT_COUNT = 5_000;
 
     private final ClusterLayout layout;
+    /** Below the kernel's ephemeral range if possible, so that no outgoing connection takes a stopped node's port. */
+    private final int portLimit;
+
     private final Set<Integer> usedPorts = new HashSet<>();
 
-    LayoutPlanner(ClusterLayout layout) {
+    LayoutPlanner(ClusterLayout layout) throws IOException {
         this.layout = layout;
+        int firstEphemeralPort = Integer.parseInt(
+                Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+")[0]);
+        portLimit = Math.max(MIN_PORT + MIN_PORT_COUNT, firstEphemeralPort);
         for (LocalNode node : layout.nodes()) {
             usedPorts.add(node.port());
             GatewayPorts ports = node.gatewayPorts();
@@ -85,13 +93,13 @@ final class LayoutPlanner {
     }
 
     private int allocatePort() {
-        for (int attempt = MIN_PORT; attempt < MAX_PORT; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+        for (int attempt = MIN_PORT; attempt < portLimit; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(MIN_PORT, portLimit);
             if (usedPorts.add(port) && isFree(port)) {
                 return port;
             }
         }
-        throw LockstepException.format(ErrorCode.UNAVAILABLE, "no port is free from %d to %d", MIN_PORT, MAX_PORT);
+        throw LockstepException.format(ErrorCode.UNAVAILABLE, "no port is free from %d to %d", MIN_PORT, portLimit);
     }
 
     static boolean isListening(int port) {
