@@ -37,3 +37,11 @@ latency goal by a factor of 4. A pause is masked, but the catch-up after it is n
 2. Pipeline timestamps through the stages. A worker was about 45% idle, waiting on about 15 hops in a row.
 3. Throttle a resumed replica's catch-up, which competes with its neighbors' live messages.
 4. The acknowledgment's p99 is 1.6 s, most of the tail. Its cause was not profiled.
+
+## Recovery against the length of the history
+
+One 8-core machine, scale 0.1 at 30,000 transactions/s, all processes killed. After 24 s of history (1.7 GB of state) the
+first strict read came after 19.0 s, and after 25.7 s in a second run that shared the machine. After 240 s (2.7 GB) the restore
+itself took 7.5 s, but that run gave no total: a gateway could not listen again, because the host's ephemeral ports began at
+16384 and an outgoing connection had taken its port. Local clusters now choose ports below the actual range. The comparison
+has not been repeated.

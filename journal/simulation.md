@@ -40,3 +40,17 @@ separately, with a timeout of 75 s.
 
 The rescaling test found a limit that remains: a recovery keeps the number of groups. With one replica, a drain and an aborted switch left
 three groups with two usable workers, and output stalled. The test now shrinks only with two replicas.
+
+## Independent review of the changed checks
+
+A model that wrote none of them reviewed the changes to the liveness checks. The safety checks were not changed.
+
+| Change | Verdict | What it can hide, and the remedy |
+|---|---|---|
+| A quarantined straggler outside any group is accepted | A valid correction | A quarantine that never ends. Assert each group's replica count after it expires. |
+| A pending rescaling is accepted, because DDL restarts it | Weaker, except in `RescalingSimulationTest` | A rescaling that is stuck. Stop the DDL and require the switch in every scenario. |
+| The wait for a drain passes while a rescaling is pending | Weaker | A worker that drains forever. Check the workers after the switch. |
+| A cluster with one replica for each group no longer shrinks | Weaker: the workload avoids a real failure | After a drain and an aborted switch, three groups can be left with two usable workers, and the cluster stalls until a worker is added. Fix the coordinator and restore the case. |
+| One rescaling seed instead of two in the quick set | Less coverage | The second seed is back. |
+
+The first four remedies are not done.

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class RescalingSimulationTest {
     @Test
     void keepsInvariantsAndRecoversWhenFaultsStrikeTheLayoutSwitch() {
-        Seeds.assertSeedsPass(1, simulation -> {
+        Seeds.assertSeedsPass(2, simulation -> {
             EngineShape shape = EngineShape.createRandom(simulation.getRandom())
                     .withResizing(EngineShape.Resizing.SWITCHING_LAYOUTS_AT_FIRST_FAULTS);
             return new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape);
