@@ -14,9 +14,6 @@ import java.util.HexFormat;
 
 /** Creates and reads passwords and the cluster secret, which stay in files so that no command line shows them. */
 public final class Secrets {
-    /** The superuser that a new cluster creates. */
-    public static final String ADMINISTRATOR_NAME = "lockstep";
-
     public static final String PASSWORD_FILE = "password";
     public static final String SECRET_FILE = "secret";
 

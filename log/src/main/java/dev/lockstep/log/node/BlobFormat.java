@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.rpc.RecordCodec;
 import java.nio.ByteBuffer;
@@ -61,7 +62,7 @@ final class BlobFormat {
                 .putLong(blob.createdUptimeMillis())
                 .putLong(blob.uniqueId())
                 .putInt(data.length);
-        record.putInt(computeChecksum(record.array(), headerOffset, HEADER_BYTES - CHECKSUM_BYTES));
+        record.putInt(Hashing.computeChecksum(record.array(), headerOffset, HEADER_BYTES - CHECKSUM_BYTES));
         for (int start = 0; start < data.length; start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, data.length - start);
             record.put(data, start, length).putInt(computeBlockChecksum(blob, start, data, start, length));
@@ -97,7 +98,7 @@ final class BlobFormat {
             ByteBuffer record = ByteBuffer.wrap(file).position(offset);
             int tag = record.getInt();
             Location location = new Location(new BlobId(record.getLong(), record.getLong()), offset, record.getInt());
-            if (record.getInt() != computeChecksum(file, offset, HEADER_BYTES - CHECKSUM_BYTES)) {
+            if (record.getInt() != Hashing.computeChecksum(file, offset, HEADER_BYTES - CHECKSUM_BYTES)) {
                 break;
             }
             checkFormatTag(tag);
@@ -111,14 +112,14 @@ final class BlobFormat {
 
     static byte[] encodeIndex(List<Location> locations) {
         byte[] content = Bytes.concat(Ints.toByteArray(FORMAT_TAG), INDEX_CODEC.encode(new Index(locations)));
-        return Bytes.concat(content, Ints.toByteArray(computeChecksum(content, 0, content.length)));
+        return Bytes.concat(content, Ints.toByteArray(Hashing.computeChecksum(content, 0, content.length)));
     }
 
     /** Returns null if the index file is damaged. */
     static @Nullable List<Location> decodeIndex(byte[] file) {
         int contentBytes = file.length - CHECKSUM_BYTES;
         if (contentBytes < Integer.BYTES
-                || ByteBuffer.wrap(file).getInt(contentBytes) != computeChecksum(file, 0, contentBytes)) {
+                || ByteBuffer.wrap(file).getInt(contentBytes) != Hashing.computeChecksum(file, 0, contentBytes)) {
             return null;
         }
         checkFormatTag(ByteBuffer.wrap(file).getInt());
@@ -129,12 +130,6 @@ final class BlobFormat {
 
     private static void checkFormatTag(int tag) {
         checkState(tag == FORMAT_TAG, "formatTag=%s of a log file is not supported", tag);
-    }
-
-    private static int computeChecksum(byte[] bytes, int offset, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, length);
-        return (int) checksum.getValue();
     }
 
     private static int computeBlockChecksum(BlobId blob, int blobOffset, byte[] bytes, int offset, int length) {

@@ -3,8 +3,8 @@ package dev.lockstep.plan.catalog;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
-import java.util.zip.CRC32C;
 
 /**
  * The stored form of a {@link Catalog}. Equal catalogs have equal bytes.
@@ -28,7 +28,7 @@ public final class CatalogCodec {
                 .writeList(catalog.getUsers(), CatalogUser::writeTo)
                 .writeList(catalog.getConnectors(), CatalogConnector::writeTo)
                 .writeBytes(catalog.getPhysicalPlan());
-        return writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()))
+        return writer.writeInt(Hashing.computeChecksum(writer.getArray(), 0, writer.getSize()))
                 .toByteArray();
     }
 
@@ -39,7 +39,8 @@ public final class CatalogCodec {
         }
         int contentSize = bytes.length - Integer.BYTES;
         if (contentSize < 0
-                || new ByteReader(bytes, contentSize, Integer.BYTES).readInt() != computeChecksum(bytes, contentSize)) {
+                || new ByteReader(bytes, contentSize, Integer.BYTES).readInt()
+                        != Hashing.computeChecksum(bytes, 0, contentSize)) {
             throw LockstepException.format(
                     ErrorCode.DATA_CORRUPTED, "catalog of sizeBytes=%d fails its checksum", bytes.length);
         }
@@ -52,11 +53,5 @@ public final class CatalogCodec {
         reader.readList(CatalogUser::readFrom).forEach(builder::putUser);
         reader.readList(CatalogConnector::readFrom).forEach(builder::putConnector);
         return builder.setPhysicalPlan(reader.readBytes()).build();
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 }

@@ -2,12 +2,12 @@ package dev.lockstep.sequencer.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.core.Hashing;
 import dev.lockstep.transport.rpc.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +50,9 @@ final class RaftFileFormat {
         ByteBuffer buffer = ByteBuffer.allocate(payloads.stream()
                 .mapToInt(payload -> PREFIX_BYTES + payload.length)
                 .sum());
-        payloads.forEach(payload ->
-                buffer.putInt(payload.length).putInt(computeChecksum(payload)).put(payload));
+        payloads.forEach(payload -> buffer.putInt(payload.length)
+                .putInt(Hashing.computeChecksum(payload, 0, payload.length))
+                .put(payload));
         return buffer.array();
     }
 
@@ -67,7 +68,7 @@ final class RaftFileFormat {
             }
             byte[] payload = new byte[length];
             buffer.get(payload);
-            if (computeChecksum(payload) != checksum) {
+            if (Hashing.computeChecksum(payload, 0, payload.length) != checksum) {
                 break;
             }
             Frame frame = CODEC.decode(payload);
@@ -77,11 +78,5 @@ final class RaftFileFormat {
             frames.add(frame);
         }
         return frames;
-    }
-
-    private static int computeChecksum(byte[] payload) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(payload);
-        return (int) checksum.getValue();
     }
 }

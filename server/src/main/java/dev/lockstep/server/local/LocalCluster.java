@@ -2,6 +2,7 @@ package dev.lockstep.server.local;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.ClusterAccess;
 import dev.lockstep.server.Secrets;
@@ -165,7 +166,7 @@ public final class LocalCluster {
     }
 
     private String getCredentials() throws IOException {
-        return Secrets.ADMINISTRATOR_NAME + ":" + Secrets.readSecret(directory.getPasswordFile());
+        return Gateway.SUPERUSER_NAME + ":" + Secrets.readSecret(directory.getPasswordFile());
     }
 
     /** Waits for every gateway that was just started; if none was, for any gateway, since the others may be paused. */
