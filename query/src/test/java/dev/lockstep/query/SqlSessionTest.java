@@ -115,6 +115,8 @@ final class SqlSessionTest {
         run("UPDATE accounts SET balance = balance + 9999 WHERE id = 1");
         assertFails("SELECT * FROM total", ErrorCode.NUMERIC_OUT_OF_RANGE);
         assertFails("SELECT * FROM accounts", ErrorCode.NUMERIC_OUT_OF_RANGE);
+        run("UPDATE accounts SET balance = 1 WHERE id = 1");
+        assertFails("SELECT * FROM total", ErrorCode.NUMERIC_OUT_OF_RANGE);
         run("INSERT INTO accounts VALUES (1, NULL, 0)");
         assertThat(run("SELECT * FROM total")).containsExactly("50.00");
     }

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.table;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression.ColumnReference;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds amounts to the cells of one column. A sum that does not fit is an error; NULL and errors absorb any amount. */
 final class ColumnAdder {
+    private static final long NUMERIC_OVERFLOW = Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE);
+    private static final long DATETIME_OVERFLOW = Words.fromError(ErrorCode.DATETIME_OUT_OF_RANGE);
+
     private final DataType type;
     private final ValuePool pool;
 
@@ -26,6 +30,11 @@ final class ColumnAdder {
                 : Evaluator.create(
                         Calls.bind(ScalarFunction.ADD, new ColumnReference(0, type), new ColumnReference(1, type)),
                         pool);
+    }
+
+    /** Returns whether a cell holds an overflow error, which no update clears; only replacing or deleting its row does. */
+    static boolean hasOverflowed(long cell) {
+        return cell == NUMERIC_OVERFLOW || cell == DATETIME_OVERFLOW;
     }
 
     long add(long cell, long amount) {

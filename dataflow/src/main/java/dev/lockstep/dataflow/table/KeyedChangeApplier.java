@@ -134,7 +134,10 @@ final class KeyedChangeApplier {
             int wordIndex = key.length;
             writer.beginUpdate(row);
             for (int column : group.setColumns()) {
-                writer.setCell(row, column, columns[wordIndex++][sourceRow]);
+                long word = columns[wordIndex++][sourceRow];
+                if (!ColumnAdder.hasOverflowed(writer.getCell(column))) {
+                    writer.setCell(row, column, word);
+                }
             }
             for (int index = 0; index < group.addColumns().length; index++) {
                 int column = group.addColumns()[index];

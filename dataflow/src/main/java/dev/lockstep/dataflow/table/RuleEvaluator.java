@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * Evaluates a {@link RowRule} at one timestamp. A transaction never aborts, so errors become data: an assignment that
  * fails, yields NULL for a NOT NULL column, or whose predicate fails stores an error in its cell. A delete keeps a row
- * for which its predicate fails.
+ * for which its predicate fails. A cell that {@linkplain ColumnAdder#hasOverflowed has overflowed} is not assigned.
  */
 final class RuleEvaluator {
     private final TableDefinition table;
@@ -61,8 +61,10 @@ final class RuleEvaluator {
         }
         boolean isChanged = false;
         for (int index = 0; index < columns.length; index++) {
-            isChanged |= row[columns[index]] != results[index];
-            row[columns[index]] = results[index];
+            if (!ColumnAdder.hasOverflowed(row[columns[index]])) {
+                isChanged |= row[columns[index]] != results[index];
+                row[columns[index]] = results[index];
+            }
         }
         return isChanged;
     }

@@ -58,6 +58,24 @@ class TableSemanticsTest {
     }
 
     @Test
+    void keepsAnOverflowErrorWhenItsCellIsSet() {
+        createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, true), true);
+        insert(1, Long.MAX_VALUE);
+        insert(2, 0);
+        add(1, 1);
+        draft.putValue(Role.KEY, 0, 1).putValue(Role.VALUE, 1, 7).appendUpdate();
+        RowRule.Assignment assignment = new RowRule.Assignment(1, new Expression.Literal(8L, DataType.BIGINT));
+        builder.addChange(ChangeShape.forUpdateWhere(table, new RowRule(List.of(assignment), Expressions.TRUE)));
+        commitStep(1);
+        assertThat(cluster.getIntegral(table))
+                .containsExactlyInAnyOrder(List.of(1L, ErrorCode.NUMERIC_OUT_OF_RANGE), List.of(2L, 8L));
+
+        draft.putValue(Role.KEY, 0, 1).appendDelete();
+        commitStep(2);
+        assertThat(cluster.getIntegral(table)).containsExactly(List.of(2L, 8L));
+    }
+
+    @Test
     void reportsUpdatesOfAbsentKeysAtTheirTimestamp() {
         createTable(DataType.TEXT, new Column("value", DataType.numeric(6, 2), true), true);
         add("x", new BigDecimal("-5"));
