@@ -1,20 +1,11 @@
 package dev.lockstep.benchmarks.compute;
 
-import com.google.common.collect.Sets;
 import dev.lockstep.benchmarks.workload.Workload;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
+import dev.lockstep.benchmarks.workload.WorkloadCatalog;
 import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.Shard;
-import dev.lockstep.optimizer.Optimizer;
-import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import dev.lockstep.query.EmbeddedBackend;
-import dev.lockstep.sql.binder.Binder;
-import dev.lockstep.sql.parser.ParsedStatement;
-import dev.lockstep.sql.parser.SqlParser;
-import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -22,8 +13,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 
 /**
  * Measures view maintenance alone, without durability, network or subscribers. The timed work runs from encoded change
@@ -56,17 +45,19 @@ public final class ComputeBenchmark {
     }
 
     private ComputeReport runPhases(Workload workload) {
-        Catalog catalog = createCatalog(workload);
+        Catalog catalog = WorkloadCatalog.create(backend.getCachedCatalog(), workload, options.disabledRules());
         backend.runStep(1, List.of(), catalog);
         OutputChecker checker = new OutputChecker(catalog, backend.openSession());
         backend.setOutputListener(checker::acceptOutputs);
-        InputGenerator input = new InputGenerator(workload, catalog, options);
+        InputGenerator input = new InputGenerator(workload, catalog, options.threadCount());
         loadData(input);
         checker.startCheckingInvariants();
 
         int warmUpStepCount = options.getWarmUpStepCount();
-        List<InputGenerator.Step> steps =
-                input.generateTraffic(backend.getTimestamp(), warmUpStepCount + options.getMeasuredStepCount());
+        List<InputGenerator.Step> steps = input.generateTraffic(
+                        backend.getTimestamp(), workload.getPeakRate(), options.transactionsPerTimestamp())
+                .limit(warmUpStepCount + options.getMeasuredStepCount())
+                .toList();
         log.printf(
                 "Running up to %d timestamps of %d transactions on %d threads%n",
                 steps.size(), options.transactionsPerTimestamp(), options.threadCount());
@@ -78,22 +69,6 @@ public final class ComputeBenchmark {
         figures.put(
                 "checked_views", checker.compareWithQueries(workload.getPrincipalViewNames(), options.checkDuration()));
         return new ComputeReport(figures, checker.getFailures());
-    }
-
-    private Catalog createCatalog(Workload workload) {
-        Catalog catalog = backend.getCachedCatalog();
-        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql() + "\n" + workload.getViewsSql())) {
-            catalog = applyDefinition(catalog, parsed);
-        }
-        Set<Rule> rules = Sets.complementOf(options.disabledRules(), Rule.class);
-        return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(Optimizer.optimize(catalog, rules)));
-    }
-
-    private static Catalog applyDefinition(Catalog catalog, ParsedStatement parsed) {
-        if (Binder.bind(catalog, parsed, List.of()).statement() instanceof Statement.ChangeCatalog change) {
-            return Objects.requireNonNullElse(change.catalog(), catalog);
-        }
-        throw new LockstepException(ErrorCode.INVALID_REQUEST, "the workload's schema and views must contain only DDL");
     }
 
     private void loadData(InputGenerator input) {

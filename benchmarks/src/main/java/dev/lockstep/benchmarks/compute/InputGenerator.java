@@ -3,6 +3,7 @@ package dev.lockstep.benchmarks.compute;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
 import dev.lockstep.benchmarks.workload.Workload;
@@ -17,31 +18,31 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a workload's transactions into the segments of successive timestamps. */
-final class InputGenerator {
+public final class InputGenerator {
     private static final int LOAD_SEGMENTS_PER_SHARD = 8;
 
     private final Workload workload;
     private final Function<String, TableDefinition> tables;
-    private final ComputeOptions options;
+    private final int shardCount;
 
     /** The input of one timestamp, which is {@code elapsedMillis} after the previous one. */
-    record Step(long elapsedMillis, List<ChangeSegment> segments) {}
+    public record Step(long elapsedMillis, List<ChangeSegment> segments) {}
 
-    InputGenerator(Workload workload, Catalog catalog, ComputeOptions options) {
+    public InputGenerator(Workload workload, Catalog catalog, int shardCount) {
         this.workload = workload;
         this.tables = name -> catalog.getTable(name).definition();
-        this.options = options;
+        this.shardCount = shardCount;
     }
 
     /** Passes the initial data to {@code consumer}, generating each step's parts in parallel. */
-    void generateLoad(long timestamp, Consumer<Step> consumer) {
-        int partCount = options.threadCount();
-        List<Iterator<ChangeSegment>> parts = IntStream.range(0, partCount)
+    public void generateLoad(long timestamp, Consumer<Step> consumer) {
+        List<Iterator<ChangeSegment>> parts = IntStream.range(0, shardCount)
                 .mapToObj(part ->
-                        iterateSegments(workload.createLoadGenerator(tables, part, partCount), timestamp * 1000))
+                        iterateSegments(workload.createLoadGenerator(tables, part, shardCount), timestamp * 1000))
                 .toList();
         while (parts.stream().anyMatch(Iterator::hasNext)) {
             consumer.accept(new Step(
@@ -72,32 +73,32 @@ final class InputGenerator {
     }
 
     /**
-     * Returns the traffic that follows {@code timestamp}. Logical time advances as it would at the workload's peak rate,
-     * and each step's transactions are divided evenly among the shards that decode them.
+     * Returns the endless traffic that follows {@code timestamp}. Logical time advances as it would at {@code rate}
+     * transactions a second, and each step's transactions are divided evenly among the shards that decode them.
      */
-    List<Step> generateTraffic(long timestamp, int stepCount) {
-        double rate = workload.getPeakRate();
+    public Stream<Step> generateTraffic(long timestamp, double rate, int transactionsPerStep) {
         TransactionGenerator generator = workload.createTrafficGenerator(tables, 0, 1, rate);
         List<ChangeSegment> segments = new ArrayList<>();
         TransactionBuffer buffer = new TransactionBuffer(segments::addAll);
-        List<Step> steps = new ArrayList<>();
-        long transactionCount = 0;
-        long elapsedMillis = 0;
-        while (steps.size() < stepCount) {
-            for (int shard = 1; shard <= options.threadCount(); shard++) {
-                long end = (long) options.transactionsPerTimestamp()
-                        * (steps.size() * options.threadCount() + shard)
-                        / options.threadCount();
-                for (; transactionCount < end; transactionCount++) {
-                    buffer.appendTransaction(generator, timestamp * 1000 + (long) (transactionCount * 1e6 / rate));
+        return Streams.stream(new AbstractIterator<>() {
+            private long transactionCount;
+            private long elapsedMillis;
+
+            @Override
+            protected Step computeNext() {
+                segments.clear();
+                long firstCount = transactionCount;
+                for (int shard = 1; shard <= shardCount; shard++) {
+                    long end = firstCount + (long) transactionsPerStep * shard / shardCount;
+                    for (; transactionCount < end; transactionCount++) {
+                        buffer.appendTransaction(generator, timestamp * 1000 + (long) (transactionCount * 1e6 / rate));
+                    }
+                    buffer.flush();
                 }
-                buffer.flush();
+                long stepMillis = Math.max(1, (long) (transactionCount * 1e3 / rate) - elapsedMillis);
+                elapsedMillis += stepMillis;
+                return new Step(stepMillis, List.copyOf(segments));
             }
-            long stepMillis = Math.max(1, (long) (transactionCount * 1e3 / rate) - elapsedMillis);
-            elapsedMillis += stepMillis;
-            steps.add(new Step(stepMillis, List.copyOf(segments)));
-            segments.clear();
-        }
-        return steps;
+        });
     }
 }

@@ -1,0 +1,38 @@
+package dev.lockstep.benchmarks.workload;
+
+import com.google.common.collect.Sets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.optimizer.Optimizer;
+import dev.lockstep.optimizer.relation.Rule;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import dev.lockstep.sql.binder.Binder;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Plans a workload's schema and views in one pass, for benchmarks that run an engine in their own process. */
+public final class WorkloadCatalog {
+    private WorkloadCatalog() {}
+
+    /** Returns {@code base} with the workload's tables and views, and their physical plan. */
+    public static Catalog create(Catalog base, Workload workload, Set<Rule> disabledRules) {
+        Catalog catalog = base;
+        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql() + "\n" + workload.getViewsSql())) {
+            catalog = applyDefinition(catalog, parsed);
+        }
+        Set<Rule> rules = Sets.complementOf(disabledRules, Rule.class);
+        return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(Optimizer.optimize(catalog, rules)));
+    }
+
+    private static Catalog applyDefinition(Catalog catalog, ParsedStatement parsed) {
+        if (Binder.bind(catalog, parsed, List.of()).statement() instanceof Statement.ChangeCatalog change) {
+            return Objects.requireNonNullElse(change.catalog(), catalog);
+        }
+        throw new LockstepException(ErrorCode.INVALID_REQUEST, "the workload's schema and views must contain only DDL");
+    }
+}
