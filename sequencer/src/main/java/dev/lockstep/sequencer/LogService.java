@@ -7,6 +7,7 @@ import dev.lockstep.log.node.LogNode;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
 import java.util.List;
@@ -87,7 +88,7 @@ public final class LogService {
         return disk.listFiles(IDENTITY_PREFIX)
                 .thenCompose(files -> {
                     if (files.isEmpty()) {
-                        return disk.replace(expectedName, new byte[0]);
+                        return disk.replace(expectedName, new byte[0], Lane.BULK);
                     }
                     if (!files.getFirst().name().equals(expectedName)) {
                         IllegalStateException mismatch = new IllegalStateException(

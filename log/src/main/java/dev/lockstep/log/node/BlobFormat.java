@@ -56,16 +56,19 @@ final class BlobFormat {
         return HEADER_BYTES + sizeBytes + CHECKSUM_BYTES * Math.ceilDiv(sizeBytes, BLOCK_BYTES);
     }
 
-    static void writeRecord(BlobId blob, byte[] data, ByteBuffer record) {
-        int headerOffset = record.arrayOffset() + record.position();
-        record.putInt(FORMAT_TAG)
+    /** Adds the pieces of a record to {@code pieces}, without copying {@code data}. */
+    static void addRecord(BlobId blob, byte[] data, List<ByteBuffer> pieces) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(FORMAT_TAG)
                 .putLong(blob.createdUptimeMillis())
                 .putLong(blob.uniqueId())
                 .putInt(data.length);
-        record.putInt(Hashing.computeChecksum(record.array(), headerOffset, HEADER_BYTES - CHECKSUM_BYTES));
+        pieces.add(header.putInt(Hashing.computeChecksum(header.array(), 0, header.position()))
+                .flip());
         for (int start = 0; start < data.length; start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, data.length - start);
-            record.put(data, start, length).putInt(computeBlockChecksum(blob, start, data, start, length));
+            pieces.add(ByteBuffer.wrap(data, start, length));
+            pieces.add(ByteBuffer.wrap(Ints.toByteArray(computeBlockChecksum(blob, start, data, start, length))));
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +114,7 @@ final class BlobStore {
     }
 
     /** Returns the verified bytes of {@code slice}, cut off at the end of the blob, or nothing without an intact copy. */
-    CompletableFuture<Optional<byte[]>> readSlice(BlobSlice slice) {
+    CompletableFuture<Optional<byte[]>> readSlice(BlobSlice slice, Lane lane) {
         Segment segment = segmentsByBlob.get(slice.blob());
         if (segment == null) {
             return completedFuture(Optional.empty());
@@ -124,20 +125,25 @@ final class BlobStore {
         long fileOffset = location.getBlockOffset(from);
         return environment
                 .getDisk()
-                .read(segment.getName(), fileOffset, Math.toIntExact(location.getBlockEnd(to) - fileOffset))
+                .read(segment.getName(), fileOffset, Math.toIntExact(location.getBlockEnd(to) - fileOffset), lane)
                 .handle((blocks, failure) -> {
                     byte[] data = failure == null
                             ? BlobFormat.decodeRange(location, from, to, ByteBuffer.wrap(blocks))
                             : null;
+                    if (data == null && segmentsByBlob.get(slice.blob()) != segment) {
+                        // Compaction has moved the blob and deleted the file during the read.
+                        return readSlice(slice, lane);
+                    }
                     if (data == null) {
                         handleReadFailure(segment, slice.blob(), failure);
                     }
-                    return Optional.ofNullable(data);
-                });
+                    return completedFuture(Optional.ofNullable(data));
+                })
+                .thenCompose(Function.identity());
     }
 
     CompletableFuture<Optional<byte[]>> readBlob(BlobId blob) {
-        return readSlice(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES));
+        return readSlice(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES), Lane.BULK);
     }
 
     /** Forgets {@code blob}; its space is reclaimed together with its segment. */
@@ -205,7 +211,7 @@ final class BlobStore {
                 blob,
                 segment.getName(),
                 failure == null ? "wrong checksum" : failure.toString());
-        if ((failure == null || failure instanceof NoSuchFileException) && segmentsByBlob.get(blob) == segment) {
+        if (failure == null || failure instanceof NoSuchFileException) {
             removeBlob(blob);
             onDamage.accept(blob);
         }

@@ -64,7 +64,8 @@ public final class LogNode {
             serve(LogProtocol.getWriteType(lane), (_, request) -> writeBlob(request, lane));
             serve(
                     LogProtocol.getReadType(lane),
-                    (source, slice) -> throttle.runRead(source, store.getSliceBytes(slice), () -> readSlice(slice)));
+                    (source, slice) ->
+                            throttle.runRead(source, store.getSliceBytes(slice), () -> readSlice(slice, lane)));
         }
         serve(LogProtocol.INVENTORY, (_, request) -> completedFuture(takeInventory(request)));
         environment.getMetrics().gauge("lockstep.log.blobs", store, BlobStore::getBlobCount);
@@ -120,11 +121,11 @@ public final class LogNode {
         });
     }
 
-    private CompletableFuture<ReadResponse> readSlice(BlobSlice slice) {
+    private CompletableFuture<ReadResponse> readSlice(BlobSlice slice, Lane lane) {
         byte[] cached = recentBlobs.readSlice(slice);
         return cached != null
                 ? completedFuture(new ReadResponse(cached))
-                : store.readSlice(slice).thenApply(data -> new ReadResponse(data.orElse(null)));
+                : store.readSlice(slice, lane).thenApply(data -> new ReadResponse(data.orElse(null)));
     }
 
     private InventoryResponse takeInventory(InventoryRequest request) {

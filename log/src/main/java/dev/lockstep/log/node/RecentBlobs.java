@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest input blobs. Workers read each within milliseconds of its write, so those reads never wait for the disk. */
 final class RecentBlobs {
-    private static final long MAX_BYTES = 8 << 20;
+    private static final long MAX_BYTES = 16 << 20;
     private static final int MAX_COUNT = 4_096;
 
     private final LinkedHashMap<BlobId, byte[]> blobs = new LinkedHashMap<>();

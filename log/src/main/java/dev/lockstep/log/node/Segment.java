@@ -119,6 +119,6 @@ final class Segment {
     void seal(Environment environment) {
         markSealed();
         byte[] index = BlobFormat.encodeIndex(List.copyOf(liveBlobs.values()));
-        environment.whenComplete(environment.getDisk().replace(getIndexName(), index), _ -> {}, _ -> {});
+        environment.whenComplete(environment.getDisk().replace(getIndexName(), index, Lane.BULK), _ -> {}, _ -> {});
     }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +66,7 @@ final class SegmentLoader {
 
     /** Syncs first: after a crash of the process alone, a blob may be readable although it is not durable. */
     private CompletableFuture<Void> scanSegment(Segment segment) {
-        return disk.sync(segment.getName())
+        return disk.sync(segment.getName(), segment.getLane())
                 .thenCompose(_ -> readFile(segment.getName()))
                 .thenAccept(file -> {
                     onSegment.accept(segment, BlobFormat.scanSegment(file));
@@ -74,6 +75,6 @@ final class SegmentLoader {
     }
 
     private CompletableFuture<byte[]> readFile(String name) {
-        return disk.read(name, 0, Math.toIntExact(requireNonNull(fileSizes.get(name))));
+        return disk.read(name, 0, Math.toIntExact(requireNonNull(fileSizes.get(name))), Lane.BULK);
     }
 }

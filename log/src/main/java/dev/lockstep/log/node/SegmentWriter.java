@@ -89,12 +89,13 @@ final class SegmentWriter {
             long offset = target.allocateBytes(BlobFormat.getRecordBytes(append.data().length));
             locations.add(new Location(append.blob(), offset, append.data().length));
         }
-        ByteBuffer records = ByteBuffer.allocate(Math.toIntExact(target.getSizeBytes() - groupOffset));
-        group.forEach(append -> BlobFormat.writeRecord(append.blob(), append.data(), records));
+        List<ByteBuffer> records = new ArrayList<>();
+        group.forEach(append -> BlobFormat.addRecord(append.blob(), append.data(), records));
         Disk disk = environment.getDisk();
         environment.whenComplete(
                 CompletableFuture.allOf(
-                        disk.write(target.getName(), groupOffset, records.array()), disk.sync(target.getName())),
+                        disk.append(target.getName(), groupOffset, records, target.getLane()),
+                        disk.sync(target.getName(), target.getLane())),
                 _ -> finishGroup(target, group, locations),
                 failure -> failGroup(target, group, failure));
     }

@@ -11,6 +11,8 @@ import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -155,7 +157,7 @@ final class RaftStorage {
                 .thenCompose(files -> files.stream()
                         .filter(file -> file.name().equals(name))
                         .findFirst()
-                        .map(file -> disk.read(name, 0, Math.toIntExact(file.sizeBytes()))
+                        .map(file -> disk.read(name, 0, Math.toIntExact(file.sizeBytes()), Lane.LIVE)
                                 .thenAccept(bytes ->
                                         RaftFileFormat.decodeFile(bytes).forEach(this::replayFrame)))
                         .orElse(completedFuture(null)));
@@ -188,7 +190,7 @@ final class RaftStorage {
     private void writeSnapshot(boolean isInstalled) {
         Snapshot written = requireNonNull(snapshot);
         environment.whenComplete(
-                disk.replace(SNAPSHOT_FILE, RaftFileFormat.encodeFile(List.of(written))),
+                disk.replace(SNAPSHOT_FILE, RaftFileFormat.encodeFile(List.of(written)), Lane.BULK),
                 _ -> {
                     entries.headMap(written.position().index(), true).clear();
                     installingSnapshotCount -= isInstalled ? 1 : 0;
@@ -233,13 +235,15 @@ final class RaftStorage {
         byte[] file = RaftFileFormat.encodeFile(
                 Stream.concat(Stream.of(metadata), entries.values().stream()).toList());
         logSizeBytes = file.length;
-        return disk.replace(LOG_FILE, file);
+        return disk.replace(LOG_FILE, file, Lane.LIVE);
     }
 
     private CompletableFuture<Void> extendLog() {
         byte[] frames = RaftFileFormat.encodeFrames(unwrittenFrames);
         logSizeBytes += frames.length;
-        return CompletableFuture.allOf(disk.write(LOG_FILE, logSizeBytes - frames.length, frames), disk.sync(LOG_FILE));
+        return CompletableFuture.allOf(
+                disk.append(LOG_FILE, logSizeBytes - frames.length, List.of(ByteBuffer.wrap(frames)), Lane.LIVE),
+                disk.sync(LOG_FILE, Lane.LIVE));
     }
 
     private void finishWrite(long writtenChangeCount, long startMillis) {

@@ -1,13 +1,16 @@
 package dev.lockstep.transport.simulation;
 
 import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Lane;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** One process's access to a {@link SimulatedDisk}: operations take time, and those on one file stay in order. */
+/** One process's access to a {@link SimulatedDisk}: operations take time, and the modifications of one file stay in order. */
 final class DiskQueue implements Disk {
     /** Runs a task in the process at a simulated time. */
     interface TaskRunner {
@@ -34,27 +37,25 @@ final class DiskQueue implements Disk {
     }
 
     @Override
-    public CompletableFuture<Void> write(String name, long offset, byte[] data) {
-        return submitCommand(name, () -> disk.write(name, offset, data));
+    public CompletableFuture<Void> append(String name, long offset, List<ByteBuffer> pieces, Lane lane) {
+        ByteBuffer data = ByteBuffer.allocate(
+                pieces.stream().mapToInt(ByteBuffer::remaining).sum());
+        pieces.forEach(piece -> data.put(piece.duplicate()));
+        return submitCommand(name, () -> disk.write(name, offset, data.array()));
     }
 
     @Override
-    public CompletableFuture<Void> sync(String name) {
+    public CompletableFuture<Void> sync(String name, Lane lane) {
         return submitCommand(name, () -> disk.getFile(name).sync());
     }
 
     @Override
-    public CompletableFuture<byte[]> read(String name, long offset, int length) {
-        return submitQuery(name, () -> disk.getFile(name).read(offset, length));
+    public CompletableFuture<byte[]> read(String name, long offset, int length, Lane lane) {
+        return submitQuery(null, () -> disk.getFile(name).read(offset, length));
     }
 
     @Override
-    public CompletableFuture<Void> truncate(String name, long sizeBytes) {
-        return submitCommand(name, () -> disk.getFile(name).truncate(Math.toIntExact(sizeBytes)));
-    }
-
-    @Override
-    public CompletableFuture<Void> replace(String name, byte[] data) {
+    public CompletableFuture<Void> replace(String name, byte[] data, Lane lane) {
         return submitCommand(name, () -> disk.replace(name, data));
     }
 
@@ -65,7 +66,7 @@ final class DiskQueue implements Disk {
 
     @Override
     public CompletableFuture<List<FileStatus>> listFiles(String prefix) {
-        return submitQuery("", () -> disk.listFiles(prefix));
+        return submitQuery(null, () -> disk.listFiles(prefix));
     }
 
     @Override
@@ -81,10 +82,13 @@ final class DiskQueue implements Disk {
                 .thenAccept(_ -> {});
     }
 
-    private <T> CompletableFuture<T> submitQuery(String name, Query<T> query) {
+    /** The operation follows the earlier ones with the same {@code name}, unless that is null. */
+    private <T> CompletableFuture<T> submitQuery(@Nullable String name, Query<T> query) {
         long startNanos = Math.max(simulation.getNanos(), idleAtNanosByFile.getOrDefault(name, 0L));
         long endNanos = startNanos + disk.drawLatencyNanos();
-        idleAtNanosByFile.put(name, endNanos);
+        if (name != null) {
+            idleAtNanosByFile.put(name, endNanos);
+        }
         CompletableFuture<T> result = new CompletableFuture<>();
         runner.runAt(endNanos, () -> {
             idleAtNanosByFile.remove(name, endNanos);

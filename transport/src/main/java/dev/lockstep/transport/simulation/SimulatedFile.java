@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 
 /** A file's visible content, with an undo log of the modifications that have not been synced. */
 final class SimulatedFile {
-    /** The range at {@code offset} held {@code before} and received {@code after}; a truncation has no after. */
-    private record Modification(int offset, byte[] before, byte[] after, int previousSize, boolean truncation) {}
+    /** The range at {@code offset} held {@code before} and received {@code after}. */
+    private record Modification(int offset, byte[] before, byte[] after, int previousSize) {}
 
     private final List<Modification> unsynced = new ArrayList<>();
     private byte[] content;
@@ -30,15 +30,8 @@ final class SimulatedFile {
     }
 
     void write(int offset, byte[] data) {
-        unsynced.add(new Modification(offset, read(offset, data.length), data, size, false));
+        unsynced.add(new Modification(offset, read(offset, data.length), data, size));
         storeBytes(offset, data, data.length);
-    }
-
-    void truncate(int newSize) {
-        if (newSize < size) {
-            unsynced.add(new Modification(newSize, read(newSize, size), new byte[0], size, true));
-            resize(newSize);
-        }
     }
 
     void sync() {
@@ -63,14 +56,10 @@ final class SimulatedFile {
                 continue;
             }
             int length = modification.after.length;
-            if (modification.truncation) {
-                resize(Math.min(size, modification.offset));
-            } else {
-                storeBytes(
-                        modification.offset,
-                        modification.after,
-                        random.nextInt(4) == 0 ? random.nextInt(length + 1) : length);
-            }
+            storeBytes(
+                    modification.offset,
+                    modification.after,
+                    random.nextInt(4) == 0 ? random.nextInt(length + 1) : length);
         }
         boolean survives = durable || random.nextBoolean();
         sync();

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Lane;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -35,48 +38,76 @@ class FileDiskTest {
     }
 
     @Test
-    void appliesOperationsOnOneFileInCallOrder() {
-        byte[] content = runOperation(disk -> {
-            disk.write("file", 0, new byte[] {9, 9, 9, 9, 9, 9});
-            disk.replace("file", new byte[] {1, 2});
-            disk.write("file", 2, new byte[] {3, 4, 5});
-            disk.truncate("file", 4);
-            disk.sync("file");
-            return disk.read("file", 1, 100);
+    void appliesModificationsOfOneFileInCallOrder() {
+        runOperation(disk -> {
+            appendBytes(disk, "file", 0, new byte[] {9, 9, 9, 9, 9, 9});
+            disk.replace("file", new byte[] {1, 2}, Lane.LIVE);
+            appendBytes(disk, "file", 2, new byte[] {3, 4, 5});
+            return disk.sync("file", Lane.LIVE);
         });
 
-        assertThat(content).containsExactly(2, 3, 4);
+        assertThat(readBytes("file", 1, 4)).containsExactly(2, 3, 4, 5);
     }
 
     @Test
-    void keepsMoreFilesThanItKeepsOpenAcrossRestart() throws IOException {
-        byte[] large = new byte[3_000_001];
-        new Random(1).nextBytes(large);
-        runOperation(disk -> disk.write("large", 0, large));
-        for (int index = 0; index < 200; index++) {
-            String name = "small-" + index;
-            runOperation(disk -> disk.write(name, 0, new byte[1]));
+    void readsUnalignedAppendsToAlternatingFilesAcrossRestart() throws IOException {
+        Random random = new Random(1);
+        byte[] content = new byte[3_000_001];
+        random.nextBytes(content);
+        int[] boundaries = {0, 1, 4_095, 4_096, 4_096, 8_192, 270_336, 270_337, 1_000_000, content.length};
+        for (int index = 1; index < boundaries.length; index++) {
+            int offset = boundaries[index - 1];
+            byte[] data = Arrays.copyOfRange(content, offset, boundaries[index]);
+            runOperation(disk -> appendBytes(disk, "large", offset, data));
+            if (index % 2 == 0) {
+                runOperation(disk -> appendBytes(disk, "other", 0, new byte[1]));
+            }
         }
-        runOperation(disk -> disk.delete("small-10"));
         closeEnvironment();
         startEnvironment();
 
-        assertThat(this.<byte[]>runOperation(disk -> disk.read("large", 0, Integer.MAX_VALUE)))
-                .isEqualTo(large);
-        assertThat(this.<List<Disk.FileStatus>>runOperation(disk -> disk.listFiles("small-10")))
-                .hasSize(10)
-                .startsWith(new Disk.FileStatus("small-100", 1));
+        byte[] stored = readBytes("large", 0, Integer.MAX_VALUE);
+        assertThat(stored).isEqualTo(Arrays.copyOf(content, Math.max(content.length, stored.length)));
+        for (int offset : boundaries) {
+            int length = random.nextInt(content.length - offset + 1);
+            assertThat(readBytes("large", offset, length))
+                    .isEqualTo(Arrays.copyOfRange(content, offset, offset + length));
+        }
+    }
+
+    @Test
+    void listsReplacedFilesWithTheirExactSizeAndOmitsDeletedOnes() {
+        runOperation(disk -> disk.replace("file-1", new byte[9_000_000], Lane.BULK));
+        runOperation(disk -> disk.replace("file-2", new byte[5], Lane.BULK));
+        runOperation(disk -> disk.replace("file-3", new byte[0], Lane.BULK));
+        runOperation(disk -> disk.delete("file-1"));
+        runOperation(disk -> disk.delete("file-4"));
+
+        assertThat(this.<List<Disk.FileStatus>>runOperation(disk -> disk.listFiles("file-")))
+                .containsExactly(new Disk.FileStatus("file-2", 5), new Disk.FileStatus("file-3", 0));
     }
 
     @Test
     void reportsAbsentFile() {
-        assertThatThrownBy(() -> runOperation(disk -> disk.read("absent", 0, 1)))
-                .hasCauseInstanceOf(NoSuchFileException.class);
+        assertThatThrownBy(() -> readBytes("absent", 0, 1)).hasCauseInstanceOf(NoSuchFileException.class);
     }
 
     @Test
     void refusesSecondNodeOnTheSameDirectory() {
         assertThatThrownBy(this::startEnvironment).hasMessageContaining("is in use by another node");
+    }
+
+    private static CompletableFuture<Void> appendBytes(Disk disk, String name, long offset, byte[] data) {
+        int half = data.length / 2;
+        return disk.append(
+                name,
+                offset,
+                List.of(ByteBuffer.wrap(data, 0, half), ByteBuffer.wrap(data, half, data.length - half)),
+                Lane.LIVE);
+    }
+
+    private byte[] readBytes(String name, long offset, int length) {
+        return runOperation(disk -> disk.read(name, offset, length, Lane.BULK));
     }
 
     private <T> T runOperation(Function<Disk, CompletableFuture<T>> operation) {

@@ -12,6 +12,7 @@ import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,12 +41,12 @@ class SimulationTest {
         for (int seed = 0; seed < 100; seed++) {
             Simulation simulation = new Simulation(seed);
             SimulatedNode node = simulation.addNode(FIRST, processes::add);
-            simulation.runUntilComplete(getDisk().write("file", 0, new byte[] {1, 2}), TIMEOUT);
-            simulation.runUntilComplete(getDisk().sync("file"), TIMEOUT);
-            simulation.runUntilComplete(getDisk().write("file", 2, new byte[] {3, 4}), TIMEOUT);
+            simulation.runUntilComplete(appendBytes(0, new byte[] {1, 2}), TIMEOUT);
+            simulation.runUntilComplete(getDisk().sync("file", Lane.LIVE), TIMEOUT);
+            simulation.runUntilComplete(appendBytes(2, new byte[] {3, 4}), TIMEOUT);
             node.losePower();
             node.start();
-            byte[] content = simulation.runUntilComplete(getDisk().read("file", 0, 10), TIMEOUT);
+            byte[] content = simulation.runUntilComplete(getDisk().read("file", 0, 10, Lane.LIVE), TIMEOUT);
             assertArrayEquals(new byte[] {1, 2}, Arrays.copyOf(content, 2));
             survivingLengths.add(content.length);
         }
@@ -56,7 +57,7 @@ class SimulationTest {
     void failsWriteToFullDisk() {
         Simulation simulation = new Simulation(1);
         simulation.addNode(FIRST, processes::add).getDisk().setCapacityBytes(4);
-        CompletableFuture<Void> write = getDisk().write("file", 0, new byte[5]);
+        CompletableFuture<Void> write = appendBytes(0, new byte[5]);
         simulation.runUntil(write::isDone, TIMEOUT);
         assertInstanceOf(IOException.class, write.exceptionNow());
     }
@@ -80,11 +81,15 @@ class SimulationTest {
     void reportsExceptionInCallbackWithSeed() {
         Simulation simulation = new Simulation(42);
         simulation.addNode(FIRST, processes::add);
-        processes.getLast().whenComplete(getDisk().sync("absent"), _ -> {}, failure -> {
+        processes.getLast().whenComplete(getDisk().sync("absent", Lane.LIVE), _ -> {}, failure -> {
             throw new IllegalStateException(failure);
         });
         AssertionError error = assertThrows(AssertionError.class, () -> simulation.runFor(TIMEOUT));
         assertTrue(String.valueOf(error.getMessage()).startsWith("seed=42"));
+    }
+
+    private CompletableFuture<Void> appendBytes(long offset, byte[] data) {
+        return getDisk().append("file", offset, List.of(ByteBuffer.wrap(data)), Lane.LIVE);
     }
 
     private Disk getDisk() {

@@ -1,0 +1,67 @@
+package dev.lockstep.transport.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees the space of deleted files in small steps. A file system that is mounted with {@code discard} sends the device
+ * one request for all the freed blocks, behind which every fsync waits.
+ */
+final class SpaceReclaimer implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
+    private static final long STEP_BYTES = 4 << 20;
+
+    /** Each waiting file holds a descriptor. Beyond this count, a file is freed at once. */
+    private static final int MAX_WAITING_FILE_COUNT = 256;
+
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("disk-reclaim").daemon().factory());
+    private final Semaphore descriptors = new Semaphore(MAX_WAITING_FILE_COUNT);
+
+    /** Unlinks {@code path} now, and shortens the file in the background. */
+    void deleteFile(Path path) throws IOException {
+        if (Files.size(path) <= STEP_BYTES || descriptors.availablePermits() == 0) {
+            Files.delete(path);
+            return;
+        }
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
+        try {
+            Files.delete(path);
+        } catch (IOException failure) {
+            channel.close();
+            throw failure;
+        }
+        descriptors.acquireUninterruptibly();
+        executor.execute(() -> shortenFile(channel));
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+
+    /** Leaves the device idle for half of the time. */
+    private void shortenFile(FileChannel channel) {
+        try (channel) {
+            for (long sizeBytes = channel.size() - STEP_BYTES; sizeBytes > 0; sizeBytes -= STEP_BYTES) {
+                long startNanos = System.nanoTime();
+                channel.truncate(sizeBytes);
+                LockSupport.parkNanos(System.nanoTime() - startNanos);
+            }
+        } catch (IOException failure) {
+            LOGGER.warn("Shortening a deleted file failed: {}", failure.toString());
+        } finally {
+            descriptors.release();
+        }
+    }
+}
