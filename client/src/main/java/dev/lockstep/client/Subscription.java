@@ -82,6 +82,9 @@ public final class Subscription implements AutoCloseable {
 
     private final class FeedHandler implements Connection.Handler {
         private List<List<Column>> schemas = List.of();
+        /** False while the cursor is the one that the application supplied. */
+        private boolean isCursorResumable;
+
         /** The pages of an incomplete timestamp, which a failover discards. */
         private final List<Message.EncodedRows> pendingParts = new ArrayList<>();
 
@@ -92,7 +95,7 @@ public final class Subscription implements AutoCloseable {
                     .map(name -> new Message.ViewFilter(name, request.filters().get(name)))
                     .toList();
             connection.send(
-                    new Message.Subscribe(views, cursor, request.minInterval().toMillis()));
+                    new Message.Subscribe(views, cursor, request.minInterval().toMillis(), isCursorResumable));
         }
 
         @Override
@@ -122,6 +125,7 @@ public final class Subscription implements AutoCloseable {
             try {
                 listener.handleEvent(new ChangeEvent(request.viewNames(), schemas, page));
                 cursor = page.isResumable() ? page.timestamp() : null;
+                isCursorResumable = page.isResumable();
             } catch (RuntimeException | Error failure) {
                 connection.close();
                 completion.completeExceptionally(failure);

@@ -17,6 +17,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,17 @@ record ClusterFeedSource(
         List<Integer> columns =
                 IntStream.range(0, view.columns().size()).boxed().toList();
         return readPage(new ReadRequest(view.id(), timestamp, filter, columns, ReadRequest.START), null);
+    }
+
+    @Override
+    public CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> workers.getCoordinator().recordWithheldSnapshot(viewIds, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.getWithheldSnapshots(strictTimestamp));
     }
 
     private CompletableFuture<RowPage> readPage(ReadRequest request, @Nullable ScanPosition position) {

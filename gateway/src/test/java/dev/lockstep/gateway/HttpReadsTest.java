@@ -146,6 +146,15 @@ class HttpReadsTest {
                         .isTrue();
             }
 
+            String timestamp = snapshot.data().get("timestamp").asText();
+            assertThat(http.get("/v1/subscribe?views=" + view + "&after=" + timestamp)
+                            .getError())
+                    .endsWith("cursor_expired");
+            assertThat(http.withHeader("Last-Event-ID", timestamp)
+                            .get("/v1/subscribe?views=" + view)
+                            .getError())
+                    .endsWith("cursor_expired");
+
             execute("DELETE FROM %s WHERE id = 2");
 
             assertThat(getChanges(resumed.readUntil(event -> !event.data().has("errors"))))

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * carries any number of pipelined requests, and at most one producer or one feed.
  */
 public sealed interface Message {
-    int PROTOCOL_VERSION = 1;
+    int PROTOCOL_VERSION = 2;
 
     /** The request id of a {@link Failure} that ends the whole connection. */
     long CONNECTION_REQUEST_ID = 0;
@@ -74,7 +74,8 @@ public sealed interface Message {
     /** Gateway: the next transactionCount transactions are saved, with consecutive indexes in one timestamp. */
     record Acknowledgment(int transactionCount, long timestamp, int firstIndex) implements Message {}
 
-    record Subscribe(List<ViewFilter> views, @Nullable Long afterTimestamp, long minIntervalMillis)
+    record Subscribe(
+            List<ViewFilter> views, @Nullable Long afterTimestamp, long minIntervalMillis, boolean isCursorResumable)
             implements Message {}
 
     /** Gateway: accepts a subscription with the columns of each view. */

@@ -201,14 +201,16 @@ public final class MessageCodec {
                         (view, out) -> out.writeString(view.viewName())
                                 .writeNullable(view.predicate(), MessageCodec::writeString))
                 .writeNullable(subscribe.afterTimestamp(), MessageCodec::writeLong)
-                .writeVarint(subscribe.minIntervalMillis());
+                .writeVarint(subscribe.minIntervalMillis())
+                .writeBoolean(subscribe.isCursorResumable());
     }
 
     private static Subscribe readSubscribe(ByteReader reader) {
         return new Subscribe(
                 reader.readList(in -> new ViewFilter(in.readString(), in.readNullable(ByteReader::readString))),
                 reader.readNullable(ByteReader::readVarint),
-                reader.readVarint());
+                reader.readVarint(),
+                reader.readBoolean());
     }
 
     private static void writeFeedPage(FeedPage page, ByteWriter writer) {

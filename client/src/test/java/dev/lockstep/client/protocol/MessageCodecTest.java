@@ -36,7 +36,7 @@ class MessageCodecTest {
             new Message.Rollback(),
             new Message.Acknowledgment(1, 2, 3),
             new Message.Subscribe(
-                    List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")), 11L, 250),
+                    List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")), 11L, 250, true),
             new Message.FeedStart(List.of(COLUMNS)),
             new Message.FeedPage(
                     12,

@@ -42,7 +42,8 @@ final class BinaryFeedSink extends ChannelFeedSink {
                                 connection.getUserName(),
                                 views,
                                 request.afterTimestamp(),
-                                request.minIntervalMillis()));
+                                request.minIntervalMillis(),
+                                request.isCursorResumable()));
     }
 
     @Override

@@ -50,6 +50,7 @@ final class Admission {
                     .mapToObj(viewIndex -> positionView(subscriber, viewIndex))
                     .toList();
             return Futures.collectAll(errors)
+                    .thenCompose(_ -> checkUnambiguous(subscriber, snapshot))
                     .thenCompose(_ -> checkRetention(subscriber, snapshot))
                     .thenApply(_ -> errors.stream()
                             .flatMap(error -> error.join().stream())
@@ -106,6 +107,30 @@ final class Admission {
                 subscriber.viewCursors[viewIndex] = timestamp;
                 return error;
             });
+        });
+    }
+
+    /**
+     * A subscriber whose snapshot fell into an error lacks the view's rows, yet has the same cursors as one that holds
+     * them. No delta is right for both, so such a cursor is refused unless the client vouches for it.
+     */
+    private CompletableFuture<?> checkUnambiguous(Subscriber subscriber, Snapshot strict) {
+        if (subscriber.request.isCursorResumable() || subscriber.getStartTimestamp() == subscriber.cursor) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return source.getWithheldSnapshots(strict.timestamp()).thenAccept(withheld -> {
+            for (int viewIndex = 0; viewIndex < subscriber.views.size(); viewIndex++) {
+                FeedView view = subscriber.views.get(viewIndex);
+                long lastGoodTimestamp = subscriber.viewCursors[viewIndex];
+                if (lastGoodTimestamp < subscriber.cursor
+                        && withheld.hasSnapshot(view.id(), lastGoodTimestamp, subscriber.cursor)) {
+                    throw LockstepException.format(
+                            ErrorCode.CURSOR_EXPIRED,
+                            "cursor=%d may come from a snapshot that withheld view \"%s\", which was in error; start from a new snapshot",
+                            subscriber.cursor,
+                            view.name());
+                }
+            }
         });
     }
 

@@ -5,6 +5,7 @@ import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,4 +29,10 @@ public interface FeedSource {
 
     /** Reads the first page of the rows that pass the view's filter, whether or not the view is in error. */
     CompletableFuture<RowPage> readSnapshot(FeedView view, long timestamp);
+
+    /** Durably records that a snapshot at timestamp withholds the rows of these views. */
+    CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp);
+
+    /** Returns at least the withheld snapshots that were recorded before strictTimestamp was acquired. */
+    CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp);
 }

@@ -7,9 +7,11 @@ import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Sends one subscriber the snapshot at its cursor, view by view and page by page, at the pace of its sink. The rows of
@@ -42,8 +44,19 @@ final class SnapshotStream {
         errors.forEach(error -> subscriber.withheldSnapshots.put(error.viewIndex(), new ArrayList<>()));
     }
 
+    /** Records the withheld views first, so that {@link Admission} never resumes this feed without their rows. */
     void start() {
-        sendView(0);
+        if (errors.isEmpty()) {
+            sendView(0);
+            return;
+        }
+        Set<Integer> viewIds = errors.stream()
+                .map(error -> subscriber.views.get(error.viewIndex()).id())
+                .collect(Collectors.toSet());
+        context.whenComplete(
+                context.source().recordWithheldSnapshot(viewIds, subscriber.cursor),
+                _ -> sendView(0),
+                subscriber::fail);
     }
 
     private void sendView(int viewIndex) {

@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -25,6 +26,7 @@ public final class ViewStates {
     private final WorkerClient workers;
     private final SequencedMap<Query, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
     private final SequencedMap<Query, CompletableFuture<Long>> lastGoodTimestamps = new LinkedHashMap<>();
+    private final SequencedMap<Query, CompletableFuture<WithheldSnapshots>> withheldSnapshots = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
         this.catalogs = catalogs;
@@ -46,6 +48,16 @@ public final class ViewStates {
                 lastGoodTimestamps,
                 new Query(viewId, timestamp),
                 () -> searchBackward(viewId, timestamp, MIN_SEARCH_STEP_MILLIS));
+    }
+
+    /** Any timestamp after strictTimestamp follows, in the sequencers' log, all that was recorded before its read. */
+    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp) {
+        long laterTimestamp = strictTimestamp + 1;
+        return computeCached(
+                withheldSnapshots,
+                new Query(0, strictTimestamp),
+                () -> timeline.awaitTimestamp(laterTimestamp)
+                        .thenCompose(_ -> workers.getCoordinator().getWithheldSnapshots(laterTimestamp)));
     }
 
     private CompletableFuture<Timeline.State> getState(long timestamp) {

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
@@ -28,9 +29,15 @@ final class CheckingSubscriber {
     private final Map<Integer, Map<Row, Long>> contentsByViewIndex = new HashMap<>();
     private FeedService.Feed feed;
     private boolean isWritable = true;
+    private boolean isResumable;
+
+    /** False for a client that keeps nothing but the timestamp. */
+    boolean vouchesForCursor;
+
     Long cursor;
     LockstepException failure;
     int eventCount;
+    int snapshotCount;
 
     CheckingSubscriber(FeedHub hub, FakeFeedSource source, List<FeedView> views, long intervalMillis) {
         this.hub = hub;
@@ -42,7 +49,8 @@ final class CheckingSubscriber {
     void connect() {
         disconnect();
         isWritable = true;
-        feed = hub.openFeed(new FeedRequest("reader", views, cursor, intervalMillis), new Sink());
+        feed = hub.openFeed(
+                new FeedRequest("reader", views, cursor, intervalMillis, vouchesForCursor && isResumable), new Sink());
     }
 
     void disconnect() {
@@ -59,15 +67,18 @@ final class CheckingSubscriber {
     }
 
     private void applyEvent(FeedEvent event, List<FeedEvent.Part> parts) {
+        assertThat(event.isSnapshot()).isEqualTo(cursor == null);
         if (event.isSnapshot()) {
+            snapshotCount++;
             contentsByViewIndex.clear();
-        } else if (cursor != null) {
+        } else {
             checkOrder(event);
         }
         for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
             checkView(event, parts, viewIndex);
         }
-        cursor = event.isResumable() ? event.timestamp() : null;
+        cursor = event.timestamp();
+        isResumable = event.isResumable();
         eventCount++;
     }
 
@@ -148,6 +159,14 @@ final class CheckingSubscriber {
         @Override
         public void handleFailure(LockstepException cause) {
             failure = cause;
+            if (cause.getCode() == ErrorCode.CURSOR_EXPIRED
+                    && views.stream().anyMatch(view -> source.isInError(view.id(), cursor))) {
+                assertThat(vouchesForCursor && isResumable)
+                        .as("a vouched cursor is never ambiguous")
+                        .isFalse();
+                cursor = null;
+                connect();
+            }
         }
     }
 }

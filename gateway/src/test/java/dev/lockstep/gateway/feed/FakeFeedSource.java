@@ -27,6 +27,7 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -62,6 +63,7 @@ final class FakeFeedSource implements FeedSource {
     private final NavigableMap<Long, Step> steps = new TreeMap<>();
     private final Set<Integer> viewsInError = new TreeSet<>();
     private Set<Integer> liveViewIds = Set.of();
+    private WithheldSnapshots withheldSnapshots = WithheldSnapshots.NONE;
     private Catalog catalog;
     private boolean hasFaults = true;
     int historyReadCount;
@@ -106,6 +108,10 @@ final class FakeFeedSource implements FeedSource {
     void stopFaults() {
         hasFaults = false;
         viewsInError.clear();
+    }
+
+    void setInError(int viewId) {
+        viewsInError.add(viewId);
     }
 
     long getLatestTimestamp() {
@@ -217,6 +223,16 @@ final class FakeFeedSource implements FeedSource {
         return readPage(getContents(view.id(), timestamp).entrySet().stream()
                 .filter(entry -> matchesFilter(view, entry.getKey()))
                 .toList());
+    }
+
+    @Override
+    public CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
+        return reply(() -> withheldSnapshots = withheldSnapshots.withSnapshot(viewIds, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp) {
+        return reply(() -> withheldSnapshots);
     }
 
     static boolean matchesFilter(FeedView view, Row row) {

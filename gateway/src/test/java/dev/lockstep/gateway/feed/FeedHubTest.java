@@ -76,6 +76,7 @@ class FeedHubTest {
                 subscribers.add(subscribe(List.of(0L, 0L, 100L, 250L).get(random.nextInt(4)), views));
             }
             CheckingSubscriber subscriber = subscribers.get(random.nextInt(subscribers.size()));
+            subscriber.vouchesForCursor = random.nextBoolean();
             switch (random.nextInt(5)) {
                 case 0 -> subscriber.disconnect();
                 case 1 -> subscriber.setWritable(false);
@@ -138,6 +139,33 @@ class FeedHubTest {
 
         assertThat(expired.failure.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
         assertThat(retained.cursor).isGreaterThan(source.getLatestTimestamp() - 100);
+    }
+
+    @Test
+    void refusesOnlyTheCursorsThatMayLackTheRowsOfAViewInError() {
+        startHealthyHub();
+        CheckingSubscriber earlier = subscribe(0, bindView(1, null));
+        CheckingSubscriber vouching = subscribe(0, bindView(1, null));
+        vouching.vouchesForCursor = true;
+        simulation.runFor(Duration.ofSeconds(1));
+        source.setInError(1);
+        simulation.runFor(Duration.ofSeconds(1));
+        earlier.disconnect();
+        simulation.runFor(Duration.ofSeconds(1));
+        CheckingSubscriber lacking = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        List<CheckingSubscriber> subscribers = List.of(earlier, vouching, lacking);
+        subscribers.forEach(CheckingSubscriber::disconnect);
+        source.stopFaults();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        subscribers.forEach(CheckingSubscriber::connect);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(subscribers)
+                .extracting(subscriber -> subscriber.snapshotCount)
+                .containsExactly(1, 1, 2);
+        assertThat(subscribers).allMatch(subscriber -> subscriber.cursor > source.getLatestTimestamp() - 100);
     }
 
     @Test

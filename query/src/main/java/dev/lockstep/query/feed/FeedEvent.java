@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param isComplete whether this event ends the timestamp, which is then the subscriber's cursor
  * @param isResumable false while a view has been in error ever since the snapshot. The subscriber lacks that view's
- *     rows, which a cursor cannot express, so after a disconnection it must start again from a snapshot
+ *     rows, which a cursor cannot express, so resuming from this timestamp fails with {@code CURSOR_EXPIRED}
  * @param errors the views that are in error and whose changes are withheld; empty unless the event is complete
  */
 public record FeedEvent(

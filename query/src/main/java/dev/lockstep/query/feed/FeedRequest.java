@@ -9,6 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param userName the user, who must hold a read grant on each view for as long as the feed lasts
  * @param afterTimestamp the exclusive cursor, or null to start with a snapshot
  * @param minIntervalMillis the least distance between the timestamps of consecutive events; 0 for every timestamp
+ * @param isCursorResumable whether the client vouches that the cursor's event was {@link FeedEvent#isResumable}
  */
 public record FeedRequest(
-        String userName, List<FeedView> views, @Nullable Long afterTimestamp, long minIntervalMillis) {}
+        String userName,
+        List<FeedView> views,
+        @Nullable Long afterTimestamp,
+        long minIntervalMillis,
+        boolean isCursorResumable) {
+    public FeedRequest(String userName, List<FeedView> views, @Nullable Long afterTimestamp, long minIntervalMillis) {
+        this(userName, views, afterTimestamp, minIntervalMillis, false);
+    }
+}

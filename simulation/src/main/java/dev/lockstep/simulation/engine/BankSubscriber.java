@@ -43,7 +43,9 @@ final class BankSubscriber extends BankClient {
 
         Connection(Gateway gateway) {
             feed = gateway.getFeeds()
-                    .openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis), this);
+                    .openFeed(
+                            new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis, isResumable),
+                            this);
         }
 
         @Override
@@ -74,9 +76,15 @@ final class BankSubscriber extends BankClient {
         public void handleFailure(LockstepException failure) {
             deliver(() -> {
                 if (connection == this) {
-                    checkFailure(
-                            failure,
-                            selections.getLast().relation() == BankRelation.POSTED ? TRANSIENT_VIEW_CODES : List.of());
+                    boolean isAmbiguous =
+                            !isResumable && cursor != null && failure.getCode() == ErrorCode.CURSOR_EXPIRED;
+                    if (!isAmbiguous) {
+                        checkFailure(
+                                failure,
+                                selections.getLast().relation() == BankRelation.POSTED
+                                        ? TRANSIENT_VIEW_CODES
+                                        : List.of());
+                    }
                     cursor = failure.getCode().isRetryable() ? cursor : null;
                     disconnect();
                 }
@@ -93,7 +101,7 @@ final class BankSubscriber extends BankClient {
     @Override
     void connect(Gateway gateway) {
         closeConnection();
-        if (cursor == null || !isResumable) {
+        if (cursor == null) {
             chooseViews(gateway.getCachedCatalog());
         }
         connection = new Connection(gateway);

@@ -11,6 +11,7 @@ import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.topology.HistoryHold;
+import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorClient {
     record HoldChange(String name, @Nullable HistoryHold hold) {}
 
+    record WithheldSnapshot(Set<Integer> viewIds, long timestamp) {}
+
     record DrainChange(Address worker, boolean isDraining) {}
 
     static final RpcType<Long, TopologyUpdate> GET_TOPOLOGY =
@@ -36,6 +39,11 @@ public final class CoordinatorClient {
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
     static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);
+
+    static final RpcType<WithheldSnapshot, Empty> RECORD_WITHHELD_SNAPSHOT =
+            RpcType.of(331, Lane.LIVE, WithheldSnapshot.class, Empty.class);
+    static final RpcType<Long, WithheldSnapshots> GET_WITHHELD_SNAPSHOTS =
+            RpcType.of(332, Lane.LIVE, Long.class, WithheldSnapshots.class);
 
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
@@ -78,6 +86,16 @@ public final class CoordinatorClient {
 
     public CompletableFuture<Empty> releaseHistory(String name) {
         return callLeader(CHANGE_HOLD, new HoldChange(name, null));
+    }
+
+    /** Durably records that a feed's snapshot at {@code timestamp} withholds the rows of {@code viewIds}. */
+    public CompletableFuture<Empty> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
+        return callLeader(RECORD_WITHHELD_SNAPSHOT, new WithheldSnapshot(new TreeSet<>(viewIds), timestamp));
+    }
+
+    /** Returns at least the snapshots that were recorded before {@code timestamp} was issued. */
+    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long timestamp) {
+        return callLeader(GET_WITHHELD_SNAPSHOTS, timestamp);
     }
 
     /** Starts or cancels moving the shards off {@code worker}. It may be stopped once its state is {@code DRAINED}. */

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
@@ -89,6 +89,14 @@ public final class WorkerCoordinator {
             checkpoints.addReport(topology, report);
             return new Empty();
         });
+        messenger.register(
+                CoordinatorClient.GET_WITHHELD_SNAPSHOTS,
+                (_, timestamp) -> loadTopologyIfLeader() && sequencer.getLatestTimestamp() >= timestamp
+                        ? CompletableFuture.completedFuture(topology.withheldSnapshots())
+                        : new CompletableFuture<>());
+        registerCommand(
+                CoordinatorClient.RECORD_WITHHELD_SNAPSHOT,
+                (current, snapshot) -> current.withWithheldSnapshot(snapshot.viewIds(), snapshot.timestamp()));
         registerCommand(CoordinatorClient.REPORT_DIVERGENCE, WorkerCoordinator::handleDivergence);
         registerCommand(
                 CoordinatorClient.CHANGE_HOLD, (current, change) -> current.withHold(change.name(), change.hold()));

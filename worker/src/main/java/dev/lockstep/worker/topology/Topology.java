@@ -26,8 +26,10 @@ public record Topology(
         @Nullable Layout retiring,
         Checkpoint checkpoint,
         Map<String, HistoryHold> holds,
-        Set<Address> drainingWorkers) {
-    public static final Topology INITIAL = new Topology(0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of());
+        Set<Address> drainingWorkers,
+        WithheldSnapshots withheldSnapshots) {
+    public static final Topology INITIAL =
+            new Topology(0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE);
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
@@ -39,22 +41,26 @@ public record Topology(
     }
 
     public Topology withVersion(long newVersion) {
-        return new Topology(newVersion, serving, pending, retiring, checkpoint, holds, drainingWorkers);
+        return new Topology(
+                newVersion, serving, pending, retiring, checkpoint, holds, drainingWorkers, withheldSnapshots);
     }
 
     public Topology withLayouts(Layout newServing, @Nullable Layout newPending, @Nullable Layout newRetiring) {
-        return new Topology(version, newServing, newPending, newRetiring, checkpoint, holds, drainingWorkers);
+        return new Topology(
+                version, newServing, newPending, newRetiring, checkpoint, holds, drainingWorkers, withheldSnapshots);
     }
 
     public Topology withCheckpoint(Checkpoint newCheckpoint) {
-        return new Topology(version, serving, pending, retiring, newCheckpoint, holds, drainingWorkers);
+        return new Topology(
+                version, serving, pending, retiring, newCheckpoint, holds, drainingWorkers, withheldSnapshots);
     }
 
     /** Sets the hold {@code name}, or removes it if {@code hold} is null. */
     public Topology withHold(String name, @Nullable HistoryHold hold) {
         Map<String, HistoryHold> newHolds = new TreeMap<>(holds);
         newHolds.compute(name, (_, _) -> hold);
-        return new Topology(version, serving, pending, retiring, checkpoint, newHolds, drainingWorkers);
+        return new Topology(
+                version, serving, pending, retiring, checkpoint, newHolds, drainingWorkers, withheldSnapshots);
     }
 
     public Topology withDraining(Address worker, boolean isDraining) {
@@ -64,6 +70,18 @@ public record Topology(
         } else {
             workers.remove(worker);
         }
-        return new Topology(version, serving, pending, retiring, checkpoint, holds, workers);
+        return new Topology(version, serving, pending, retiring, checkpoint, holds, workers, withheldSnapshots);
+    }
+
+    public Topology withWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
+        return new Topology(
+                version,
+                serving,
+                pending,
+                retiring,
+                checkpoint,
+                holds,
+                drainingWorkers,
+                withheldSnapshots.withSnapshot(viewIds, timestamp));
     }
 }
