@@ -11,6 +11,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.logical.JoinKind;
@@ -24,6 +25,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -90,7 +92,7 @@ final class ReferenceEvaluator {
             case Operator.Aggregate _ ->
                 aggregateRows(input, valueCount, plan.getInput(node, 0).measureTypes());
             case Operator.Join join -> joinRows(join, input, node, errors);
-            case Operator.TemporalFilter filter -> input.filter(row -> isCurrent(filter, row, errors));
+            case Operator.TemporalFilter filter -> input.filter(row -> isCurrent(filter, row));
             case Operator.TopK topK -> ordered.selectTopRows(topK, input.toList(), errors);
             case Operator.OrderedAggregate aggregate -> ordered.aggregateRows(aggregate, input);
             case Operator.Window window -> ordered.computeWindow(window, input, errors);
@@ -115,8 +117,12 @@ final class ReferenceEvaluator {
 
     /** Adds the first error among {@code words} to {@code errors}, and returns whether there is none. */
     static boolean isValid(Set<ErrorCode> errors, long... words) {
-        Arrays.stream(words).filter(Words::isError).limit(1).forEach(word -> errors.add(Words.toError(word)));
-        return Arrays.stream(words).noneMatch(Words::isError);
+        findError(words).ifPresent(word -> errors.add(Words.toError(word)));
+        return findError(words).isEmpty();
+    }
+
+    private static OptionalLong findError(long... words) {
+        return Arrays.stream(words).filter(Words::isError).findFirst();
     }
 
     static long[] selectWords(long[] row, List<Integer> columns) {
@@ -129,8 +135,7 @@ final class ReferenceEvaluator {
     }
 
     private boolean isTrue(Expression predicate, long[] row, Set<ErrorCode> errors) {
-        long result = evaluate(predicate, row);
-        return isValid(errors, result) && result == Words.TRUE;
+        return isTrueOrError(predicate, row) && isValid(errors, evaluate(predicate, row));
     }
 
     private static long[] dropValues(long[] row, int valueCount) {
@@ -177,6 +182,8 @@ final class ReferenceEvaluator {
                 }
                 result[keyCount + 1 + measure] = Measures.finishSum(sum, measureTypes.get(measure), pool);
             }
+            findError(Arrays.copyOf(result, keyCount))
+                    .ifPresent(error -> Arrays.fill(result, keyCount, result.length, error));
             return result;
         });
     }
@@ -184,35 +191,48 @@ final class ReferenceEvaluator {
     private Stream<long[]> joinRows(
             Operator.Join join, Stream<long[]> leftRows, PhysicalNode node, Set<ErrorCode> errors) {
         int leftCount = plan.getInput(node, 0).valueTypes().size();
-        long[] nulls = new long[plan.getInput(node, 1).valueTypes().size()];
-        Arrays.fill(nulls, Words.NULL);
+        int rightCount = plan.getInput(node, 1).valueTypes().size();
         List<long[]> rightRows = rowsByNode.get(node.inputs().getLast()).stream()
                 .filter(row -> isValid(errors, selectWords(row, join.rightKeys())))
                 .toList();
-        return leftRows.filter(left -> isValid(errors, selectWords(left, join.leftKeys())))
-                .flatMap(left -> {
-                    long[] values = Arrays.copyOf(left, leftCount);
-                    List<long[]> pairs = rightRows.stream()
-                            .filter(right -> Arrays.equals(
-                                    selectWords(left, join.leftKeys()), selectWords(right, join.rightKeys())))
-                            .map(right -> Longs.concat(values, right))
-                            .filter(pair -> isTrue(join.residual(), pair, errors))
-                            .toList();
-                    boolean isPadded =
-                            join.kind() != JoinKind.INNER && pairs.isEmpty() != (join.kind() == JoinKind.SEMI);
-                    return Stream.concat(
-                                    pairs.stream().filter(_ -> join.kind().hasRightColumns()),
-                                    Stream.of(Longs.concat(values, nulls)).filter(_ -> isPadded))
-                            .map(pair ->
-                                    Longs.concat(selectWords(pair, join.outputColumns()), dropValues(left, leftCount)));
-                });
+        return leftRows.flatMap(left -> pairRow(join, Arrays.copyOf(left, leftCount), rightRows, rightCount, errors)
+                .map(pair -> Longs.concat(selectWords(pair, join.outputColumns()), dropValues(left, leftCount))));
     }
 
-    private boolean isCurrent(Operator.TemporalFilter filter, long[] row, Set<ErrorCode> errors) {
+    private Stream<long[]> pairRow(
+            Operator.Join join, long[] left, List<long[]> rightRows, int rightCount, Set<ErrorCode> errors) {
+        OptionalLong keyError = findError(selectWords(left, join.leftKeys()));
+        long[] padding = new long[rightCount];
+        Arrays.fill(padding, keyError.orElse(Words.NULL));
+        if (keyError.isPresent()) {
+            return Stream.of(Longs.concat(left, padding));
+        }
+        List<long[]> pairs = rightRows.stream()
+                .filter(right ->
+                        Arrays.equals(selectWords(left, join.leftKeys()), selectWords(right, join.rightKeys())))
+                .map(right -> Longs.concat(left, right))
+                .filter(pair -> join.kind() == JoinKind.INNER
+                        ? isTrueOrError(join.residual(), pair)
+                        : isTrue(join.residual(), pair, errors))
+                .toList();
+        boolean isPadded = join.kind() != JoinKind.INNER && pairs.isEmpty() != (join.kind() == JoinKind.SEMI);
+        return Stream.concat(
+                pairs.stream().filter(_ -> join.kind().hasRightColumns()),
+                Stream.of(Longs.concat(left, padding)).filter(_ -> isPadded));
+    }
+
+    private boolean isTrueOrError(Expression predicate, long[] row) {
+        return Arrays.stream(evaluateAll(Expressions.splitConjuncts(predicate), row))
+                .allMatch(result -> result == Words.TRUE || Words.isError(result));
+    }
+
+    private boolean isCurrent(Operator.TemporalFilter filter, long[] row) {
         long bound = evaluate(filter.bound(), row);
         int order = Long.compare(timestamp * 1000, bound);
-        return isValid(errors, bound)
-                && bound != Words.NULL
+        if (Words.isError(bound)) {
+            return true;
+        }
+        return bound != Words.NULL
                 && switch (filter.comparison()) {
                     case LESS -> order < 0;
                     case LESS_OR_EQUAL -> order <= 0;
@@ -226,9 +246,10 @@ final class ReferenceEvaluator {
             Set<ErrorCode> errors = new TreeSet<>(inputErrors);
             Multiset<List<Long>> rows = HashMultiset.create();
             input.stream()
-                    .filter(row -> isValid(errors, selectWords(row, sink.routeColumns())))
                     .filter(row ->
-                            Arrays.equals(selectWords(row, sink.routeColumns()), evaluateAll(route.values(), row)))
+                            mayHaveRoute(selectWords(row, sink.routeColumns()), evaluateAll(route.values(), row)))
+                    .filter(row -> isTrueOrError(sink.predicate(), row))
+                    .filter(row -> isValid(errors, selectWords(row, sink.routeColumns())))
                     .filter(row -> isTrue(sink.predicate(), row, errors))
                     .map(row -> evaluateAll(sink.expressions(), row))
                     .filter(row -> isValid(errors, row))
@@ -236,5 +257,10 @@ final class ReferenceEvaluator {
             rowsByView.put(route.viewId(), rows);
             errorsByView.put(route.viewId(), errors);
         }
+    }
+
+    private static boolean mayHaveRoute(long[] words, long[] routeWords) {
+        return IntStream.range(0, words.length)
+                .allMatch(index -> Words.isError(words[index]) || words[index] == routeWords[index]);
     }
 }

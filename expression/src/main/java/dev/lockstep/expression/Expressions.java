@@ -71,6 +71,15 @@ public final class Expressions {
         return predicate.equals(TRUE) ? List.of() : List.of(predicate);
     }
 
+    /** Returns a predicate that selects the same rows, in which a NULL conjunct discards the errors of the others as false does. */
+    public static Expression rejectNullConjuncts(Expression predicate) {
+        return predicate instanceof And
+                ? and(splitConjuncts(predicate).stream()
+                        .map(conjunct -> new Expression.Coalesce(List.of(conjunct, FALSE), DataType.BOOLEAN))
+                        .toList())
+                : predicate;
+    }
+
     /** Rewrites bottom-up: {@code rule} sees each node after its operands, and must preserve the node's type. */
     public static Expression transform(Expression expression, UnaryOperator<Expression> rule) {
         List<Expression> children = expression.children();

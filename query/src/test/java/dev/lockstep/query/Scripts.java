@@ -6,6 +6,8 @@ import dev.lockstep.query.StatementResult.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs SQL and formats each result row as its values, separated by bars. */
 final class Scripts {
@@ -15,6 +17,14 @@ final class Scripts {
         List<String> lines = new ArrayList<>();
         target.executeScript(script, rows -> formatRows(rows, lines));
         return lines;
+    }
+
+    /** Returns the statements that create a materialized view for each query, named v and a number from {@code firstIndex} on. */
+    static String formatViews(int firstIndex, List<String> queries) {
+        return IntStream.range(0, queries.size())
+                .mapToObj(index ->
+                        "CREATE MATERIALIZED VIEW v%d AS %s;".formatted(firstIndex + index, queries.get(index)))
+                .collect(Collectors.joining());
     }
 
     private static void formatRows(Rows rows, List<String> lines) {

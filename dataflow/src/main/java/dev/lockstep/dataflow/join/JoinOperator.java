@@ -12,6 +12,7 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ abstract class JoinOperator extends StreamOperator {
         measureCount = context.getInput(0).measureTypes().size();
         residual = join.residual().equals(Expressions.TRUE)
                 ? null
-                : new ColumnEvaluator(List.of(join.residual()), context);
+                : new ColumnEvaluator(List.of(Expressions.rejectNullConjuncts(join.residual())), context);
         int firstMeasure = leftCount + rightCount;
         outputColumns = Ints.concat(
                 Ints.toArray(join.outputColumns()), Batches.listRange(firstMeasure, firstMeasure + measureCount));
@@ -74,6 +75,23 @@ abstract class JoinOperator extends StreamOperator {
         return createPairs(left, rightColumns);
     }
 
+    /** Emits the left rows that have an error in a key, with that error in all right columns, and returns the others. */
+    final Batch passErrorKeys(Batch left) {
+        if (!Batches.containsError(left, leftKeys)) {
+            return left;
+        }
+        long[] errors = scratch.allocateColumn();
+        IntArrayList errorRows = new IntArrayList();
+        Batch valid = Batches.removeErrorRows(left, leftKeys, scratch, (error, row) -> {
+            errors[row] = error;
+            errorRows.add(row);
+        });
+        long[][] rightColumns = new long[rightCount][];
+        Arrays.fill(rightColumns, errors);
+        emitPairs(createPairs(left, rightColumns), errorRows.elements(), errorRows.size());
+        return valid;
+    }
+
     /** Returns left rows whose weights and measures are multiplied by {@code factors}. */
     final Batch multiplyRows(Batch left, long[] factors) {
         int count = left.getRowCount();
@@ -94,7 +112,7 @@ abstract class JoinOperator extends StreamOperator {
 
     /**
      * Narrows {@code selection[0..count)} to the pairs that satisfy the residual, and returns their number. A pair
-     * whose residual is an error moves to the error collection.
+     * whose residual is an error matches in an inner join, and otherwise moves to the error collection.
      */
     final int selectMatches(Batch pairs, int[] selection, int count) {
         if (residual == null || count == 0) {
@@ -104,7 +122,7 @@ abstract class JoinOperator extends StreamOperator {
         int matchCount = 0;
         for (int index = 0; index < count; index++) {
             int row = selection[index];
-            if (results[row] == Words.TRUE) {
+            if (results[row] == Words.TRUE || (kind == JoinKind.INNER && Words.isError(results[row]))) {
                 selection[matchCount++] = row;
             } else if (Words.isError(results[row])) {
                 context.addError(results[row], pairs.getWeight(row));

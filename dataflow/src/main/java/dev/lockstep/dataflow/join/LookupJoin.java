@@ -101,9 +101,9 @@ public final class LookupJoin extends JoinOperator {
     @Override
     protected void accept(int inputIndex, Batch rows) {
         if (inputIndex == LEFT_INPUT && leftDelta != null) {
-            leftDelta.addRows(context.removeErrorRows(rows, leftKeys));
+            leftDelta.addRows(passErrorKeys(rows));
         } else if (inputIndex == LEFT_INPUT) {
-            joinLeftChunk(context.removeErrorRows(rows, leftKeys));
+            joinLeftChunk(passErrorKeys(rows));
         } else {
             joinRightChunk(rows);
         }

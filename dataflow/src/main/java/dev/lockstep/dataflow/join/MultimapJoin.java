@@ -53,7 +53,7 @@ public final class MultimapJoin extends JoinOperator {
     @Override
     protected void accept(int inputIndex, Batch rows) {
         if (inputIndex == LEFT_INPUT) {
-            leftDelta.addRows(context.removeErrorRows(rows, leftKeys));
+            leftDelta.addRows(passErrorKeys(rows));
         } else {
             rightDelta.addRows(context.removeErrorRows(rows, rightKeys));
         }

@@ -26,6 +26,7 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
     private static final int MAX_GROUPS_PER_CHUNK = Scratch.CHUNK_ROWS / 2;
 
     private final int keyCount;
+    private final int[] keyColumns;
     private final List<DataType> measureTypes;
     private final RowAccumulator delta;
     private final TableLayout layout;
@@ -36,10 +37,11 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         super(context);
         PhysicalNode input = context.getInput(0);
         keyCount = input.valueTypes().size();
+        keyColumns = Batches.listRange(0, keyCount);
         measureTypes = input.measureTypes();
         delta = context.createAccumulator(keyCount, measureTypes.size());
         layout = context.getInputShape(0)
-                .createLayout(Batches.listRange(0, keyCount), 1 + measureTypes.size())
+                .createLayout(keyColumns, 1 + measureTypes.size())
                 .withGroupWidth(keyCount > 1 ? 1 : TableLayout.NO_GROUPS);
         table = context.openTable("groups", layout);
     }
@@ -63,7 +65,7 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         context.openTable("groups", layout.withVersioning(true));
     }
 
-    /** Turns stored rows into output rows, in place. */
+    /** Turns stored rows into output rows, in place. An error in a key replaces the count and the sums. */
     public void finishSums(Batch rows) {
         for (int measure = 0; measure < measureTypes.size(); measure++) {
             long[] sums = rows.getColumn(keyCount + 1 + measure);
@@ -74,6 +76,11 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
                 }
             }
         }
+        Batches.removeErrorRows(rows, keyColumns, scratch, (error, row) -> {
+            for (int column = keyCount; column < rows.getColumnCount(); column++) {
+                rows.getColumn(column)[row] = error;
+            }
+        });
     }
 
     /** An inline fixed-point measure is its own sum if it is in the type's range. */

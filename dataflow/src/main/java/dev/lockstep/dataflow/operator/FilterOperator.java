@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.GeneratedLoop;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public final class FilterOperator extends StreamOperator {
 
     public FilterOperator(OperatorContext context, Operator.Filter filter) {
         super(context);
-        predicate = new ColumnEvaluator(List.of(filter.predicate()), context);
+        predicate = new ColumnEvaluator(List.of(Expressions.rejectNullConjuncts(filter.predicate())), context);
         generated = new GeneratedLoop<>(context, constants -> FilterLoop.compile(filter.predicate(), constants));
         keepErrors = filter.keepErrors();
     }

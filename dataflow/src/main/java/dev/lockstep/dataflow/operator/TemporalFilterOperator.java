@@ -69,7 +69,7 @@ public final class TemporalFilterOperator extends StreamOperator {
         for (int row = 0; row < rows.getRowCount(); row++) {
             rowCrossings[row] = Words.isInline(bounds[row]) ? getCrossing(bounds[row]) : timestamp;
             if (Words.isError(bounds[row])) {
-                context.addError(bounds[row], rows.getWeight(row));
+                qualifying[qualifyingCount++] = row;
             } else if (bounds[row] != Words.NULL && (rowCrossings[row] > timestamp) == holdsBeforeCrossing) {
                 qualifying[qualifyingCount++] = row;
             }

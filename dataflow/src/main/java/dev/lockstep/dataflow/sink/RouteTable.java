@@ -3,12 +3,14 @@ package dev.lockstep.dataflow.sink;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.physical.Operator;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Finds the route of each row of a sink's input by the words of its route columns. */
 final class RouteTable {
@@ -72,6 +74,14 @@ final class RouteTable {
                 }
             }
         }
+    }
+
+    /** Returns whether each route column of a row is an error or has the route's value. */
+    boolean mayHaveRoute(Batch rows, int row, int route) {
+        return IntStream.range(0, columns.length).allMatch(column -> {
+            long word = rows.getWord(columns[column], row);
+            return Words.isError(word) || word == routeWords[column][route];
+        });
     }
 
     private int findSlot(long hash, long[][] words, int row) {

@@ -9,7 +9,6 @@ import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.read.ViewSource;
 import dev.lockstep.dataflow.runtime.Batches;
-import dev.lockstep.dataflow.runtime.ErrorCounts;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -179,10 +178,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     @Override
     public void acceptError(int route, long errorWord, long weight) {
-        int viewId = route == ViewMapper.ALL_ROUTES
-                ? ErrorCounts.ALL_VIEWS
-                : sink.routes().get(route).viewId();
-        context.addViewError(viewId, errorWord, weight);
+        context.addViewError(sink.routes().get(route).viewId(), errorWord, weight);
     }
 
     @Override

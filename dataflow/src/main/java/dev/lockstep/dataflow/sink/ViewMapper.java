@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes, filters and projects a sink's input. The same steps turn an aggregate's stored rows into a view's rows. */
 final class ViewMapper {
-    /** The route index of an error that belongs to every view of the sink. */
-    static final int ALL_ROUTES = -1;
 
     private final Scratch scratch;
     private final RouteTable routeTable;
@@ -38,17 +36,14 @@ final class ViewMapper {
         routeCount = sink.routes().size();
         predicate = sink.predicate().equals(Expressions.TRUE)
                 ? null
-                : new ColumnEvaluator(List.of(sink.predicate()), context);
+                : new ColumnEvaluator(List.of(Expressions.rejectNullConjuncts(sink.predicate())), context);
         projection = new ColumnEvaluator(columns, context);
         viewColumns = Batches.listRange(0, sink.expressions().size());
     }
 
     void mapRows(Batch input, Receiver receiver) {
         Batch rows = Batches.removeErrorRows(
-                input,
-                routeTable.getColumns(),
-                scratch,
-                (error, row) -> receiver.acceptError(ALL_ROUTES, error, input.getWeight(row)));
+                input, routeTable.getColumns(), scratch, (error, row) -> raiseRouteError(input, row, error, receiver));
         if (routeTable.getColumns().length == 0 && predicate == null) {
             publishRows(0, projectRows(rows), receiver);
             return;
@@ -63,6 +58,20 @@ final class ViewMapper {
             scratch.forEachRun(projected, routes, routeCount, (run, route) -> publishRows(route, run, receiver));
         } else {
             scratch.forEachRun(projected, routes, routeCount, (run, route) -> receiver.acceptRows(route, run));
+        }
+    }
+
+    /** Raises the error of a route column for each view that the row's other route columns and the predicate allow. */
+    private void raiseRouteError(Batch rows, int row, long error, Receiver receiver) {
+        long mark = scratch.getMark();
+        long result = predicate == null
+                ? Words.TRUE
+                : predicate.evaluate(scratch.gatherRows(rows, new int[] {row}, 0, 1))[0][0];
+        scratch.release(mark);
+        for (int route = 0; route < routeCount; route++) {
+            if ((result == Words.TRUE || Words.isError(result)) && routeTable.mayHaveRoute(rows, row, route)) {
+                receiver.acceptError(route, error, rows.getWeight(row));
+            }
         }
     }
 

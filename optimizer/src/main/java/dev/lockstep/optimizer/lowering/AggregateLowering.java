@@ -12,6 +12,7 @@ import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
@@ -41,17 +42,20 @@ final class AggregateLowering {
         RelationNode.Aggregation target = (RelationNode.Aggregation) request.target();
         List<Expression> outputs = new ArrayList<>(Scalars.mapAll(target.keys(), input::bind));
         target.calls().forEach(call -> outputs.add(finishCall(request, call)));
-        target.routeKeys().forEach(key -> outputs.add(input.bind(key)));
+
         List<Expression> conjuncts = new ArrayList<>(Scalars.mapAll(request.getGroupPredicates(), input::bind));
         if (!request.outputs().isEmpty() && !request.getRowCount().isWeight()) {
             conjuncts.add(createIsPositive(request.getRowCount()));
+        } else if (request.checksByGroupKeys()) {
+            conjuncts.add(ErrorChecks.createCheck(getColumn(request.getRowCount())));
         }
+        boolean defersErrors = target.chain().defersErrors();
+        if (defersErrors) {
+            outputs.add(Expressions.and(conjuncts));
+        }
+        outputs.addAll(Scalars.mapAll(target.routeKeys(), input::bind));
         RowStream groups = RowStream.of(input.builder(), aggregate);
-        if (!target.chain().defersErrors()) {
-            return groups.filter(conjuncts).select(outputs);
-        }
-        outputs.add(Expressions.and(conjuncts));
-        return groups.prefilter(conjuncts).select(outputs);
+        return (defersErrors ? groups.prefilter(conjuncts) : groups.filter(conjuncts)).select(outputs);
     }
 
     /** Returns whether the groups are those of {@code needs}, with an exact sum for each of its measures. */

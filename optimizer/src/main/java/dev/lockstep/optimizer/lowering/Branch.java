@@ -14,16 +14,21 @@ import java.util.Set;
 record Branch(RowStream stream, int level, List<ChainRequest> requests) {
     /**
      * Filters the stream as far as all requests allow. A predicate is enforced only if its error would be every request's
-     * error; otherwise a prefilter drops the rows that no request needs, and the predicate stays open.
+     * error and no later join could drop the row; otherwise a prefilter drops the rows that no request needs, and the
+     * predicate stays open.
      */
     Branch applyPredicates() {
         List<Expression> matchTests = findCommonPredicates().stream()
                 .filter(stream::canBind)
-                .filter(requests.getFirst().getChain().matchTests()::contains)
+                .filter(predicate -> requests.stream()
+                        .allMatch(request -> request.getChain().matchTests().contains(predicate)))
                 .toList();
-        List<Expression> enforced = Scalars.concatenate(matchTests, findEnforceablePredicates());
-        List<ChainRequest> remaining = Scalars.mapAll(requests, request -> request.markFiltered(enforced, List.of()));
-        RowStream filtered = stream.filter(enforced);
+        List<Expression> enforced = findEnforceablePredicates().stream()
+                .filter(predicate -> !matchTests.contains(predicate))
+                .toList();
+        List<ChainRequest> remaining = Scalars.mapAll(
+                requests, request -> request.markFiltered(Scalars.concatenate(matchTests, enforced), List.of()));
+        RowStream filtered = stream.prefilter(matchTests).filter(enforced);
         List<List<Expression>> alternatives = remaining.stream()
                 .map(request -> request.findUnappliedPredicates(stream))
                 .distinct()
@@ -58,7 +63,8 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
                 .allMatch(request -> request.isJoinedAt(level)
                         && request.openTemporalFilters().isEmpty());
         return available.stream()
-                .filter(predicate -> isLastFilter || !Expressions.isFallible(predicate))
+                .filter(predicate ->
+                        isLastFilter || !requests.getFirst().getChain().mayBeError(predicate))
                 .toList();
     }
 
@@ -105,12 +111,14 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
 
     /** Drops the columns that no request needs, and sums the rows that then become equal. */
     Branch narrow(List<Expression> requiredKeys, boolean sumsEarly) {
-        ChainRequest.Needs needs = collectNeeds(requiredKeys, sumsEarly);
+        List<ChainRequest> merged =
+                requests.size() == 1 ? List.of(requests.getFirst().mergeCheckedPredicates(stream)) : requests;
+        ChainRequest.Needs needs = withRequests(merged).collectNeeds(requiredKeys, sumsEarly);
         boolean hashed = requests.stream().allMatch(ChainRequest::isAggregation)
                 && !requiredKeys.isEmpty()
                 && !stream.isColocated(requiredKeys);
         return new Branch(
-                stream.combine(List.copyOf(needs.keys()), List.copyOf(needs.measures()), hashed), level, requests);
+                stream.combine(List.copyOf(needs.keys()), List.copyOf(needs.measures()), hashed), level, merged);
     }
 
     /** Returns whether a filter could drop rows that none of the requests needs. */

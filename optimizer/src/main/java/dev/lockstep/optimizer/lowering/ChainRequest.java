@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
@@ -17,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,19 +42,28 @@ record ChainRequest(
     }
 
     static ChainRequest of(RelationNode.Chained target) {
+        JoinChain chain = target.chain();
         List<Expression> outputs = switch (target) {
             case RelationNode.Selection selection -> selection.outputs();
-            case RelationNode.Aggregation aggregation ->
-                Stream.concat(aggregation.keys().stream(), aggregation.routeKeys().stream())
-                        .distinct()
-                        .toList();
+            case RelationNode.Aggregation aggregation -> aggregation.listGroupKeys();
         };
+        // A selection that defers errors has its checks among its outputs.
+        List<Expression> checks = target instanceof RelationNode.Aggregation
+                ? ErrorChecks.listChecks(chain, outputs)
+                : chain.defersErrors() ? List.of() : ErrorChecks.listChecks(chain, List.of());
+        List<Expression> predicates = Scalars.concatenate(chain.predicates(), checks);
         return new ChainRequest(
                 target,
                 outputs,
-                target.chain().predicates(),
-                List.of(),
-                target.chain().temporalFilters());
+                predicates,
+                predicates.stream().filter(ErrorChecks::isCheck).toList(),
+                chain.temporalFilters());
+    }
+
+    /** Returns whether an error in a join key or bound shows only in the group keys of this aggregation. */
+    boolean checksByGroupKeys() {
+        return !ErrorChecks.listChecks(getChain(), List.of()).equals(ErrorChecks.listChecks(getChain(), outputs))
+                || !getChain().matchTests().isEmpty();
     }
 
     JoinChain getChain() {
@@ -108,6 +117,26 @@ record ChainRequest(
                         .filter(predicate -> !enforcedPredicates.contains(predicate))
                         .toList(),
                 Scalars.concatenate(prefiltered, prefilteredPredicates),
+                openTemporalFilters);
+    }
+
+    /** Replaces the open predicates that can only be true or an error in {@code stream} by one, which takes one column. */
+    ChainRequest mergeCheckedPredicates(RowStream stream) {
+        List<Expression> checked = openPredicates.stream()
+                .filter(predicate -> prefiltered.contains(predicate)
+                        && stream.canBind(predicate)
+                        && !(isAggregation() && getGroupPredicates().contains(predicate)))
+                .toList();
+        if (checked.size() < 2 || (!isAggregation() && getChain().defersErrors())) {
+            return this;
+        }
+        // Not flattened, because an operand that is a conjunction itself may be a column by now.
+        List<Expression> merged = List.of(new Expression.And(checked));
+        return new ChainRequest(
+                target,
+                outputs,
+                Scalars.concatenate(markFiltered(checked, List.of()).openPredicates, merged),
+                Scalars.concatenate(prefiltered, merged),
                 openTemporalFilters);
     }
 

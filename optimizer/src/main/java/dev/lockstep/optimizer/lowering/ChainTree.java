@@ -92,11 +92,13 @@ final class ChainTree {
     }
 
     private static RowStream finishSelection(Branch branch) {
-        ChainRequest request = branch.requests().getFirst();
-        RowStream rows =
-                branch.stream().measures().isEmpty() ? branch.stream() : branch.narrow(List.of(), false).stream();
+        Branch narrowed = branch.stream().measures().isEmpty() ? branch : branch.narrow(List.of(), false);
+        ChainRequest request = narrowed.requests().getFirst();
+        RowStream rows = narrowed.stream();
         List<Expression> predicates = request.openPredicates();
-        return (request.getChain().defersErrors() ? rows.prefilter(predicates) : rows.filter(predicates))
+        return (request.getChain().defersErrors()
+                        ? rows.prefilter(request.findUnappliedPredicates(rows))
+                        : rows.filter(predicates))
                 .select(request.outputs());
     }
 

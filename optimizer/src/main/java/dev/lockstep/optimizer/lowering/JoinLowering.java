@@ -76,7 +76,7 @@ final class JoinLowering {
         }
         JoinChain chain = branch.requests().getFirst().getChain();
         return branch.stream()
-                .filter(step.keys().stream()
+                .prefilter(step.keys().stream()
                         .filter(key -> !key.nullsMatch() && !chain.isNonNull(key.left()))
                         .map(key -> Scalars.createIsNotNull(key.left()))
                         .toList());
@@ -148,20 +148,24 @@ final class JoinLowering {
                                 chainColumns.get(index).type())));
     }
 
-    /** Makes the enforceable predicates the join's residual, so that the pairs they reject are never materialized. */
+    /** Makes the common predicates a prefilter in the join's residual, so that the pairs they reject are never materialized. */
     private static Branch mergePredicatesIntoJoin(Branch joined) {
-        Branch filtered = joined.applyPredicates();
-        RowStream stream = filtered.stream();
-        if (stream.predicates().isEmpty() || !stream.prefilters().isEmpty()) {
+        RowStream stream = joined.stream();
+        List<Expression> common = joined.findCommonPredicates().stream()
+                .filter(joined.requests().getFirst().findUnappliedPredicates(stream)::contains)
+                .toList();
+        if (common.isEmpty()) {
             return joined;
         }
         Operator.Join join = (Operator.Join) stream.node().operator();
         Expression residual = Scalars.mapColumns(
-                Expressions.and(stream.predicates()),
+                Expressions.and(Scalars.mapAll(common, stream::bind)),
                 column -> new ColumnReference(join.outputColumns().get(column.index()), column.type()));
         Operator merged = new Operator.Join(
                 join.kind(), join.leftKeys(), join.rightKeys(), residual, join.outputColumns(), join.rightAccess());
-        return filtered.withStream(
-                stream.moveTo(stream.builder().add(merged, stream.builder().getInputs(stream.node()))));
+        return new Branch(
+                stream.moveTo(stream.builder().add(merged, stream.builder().getInputs(stream.node()))),
+                joined.level(),
+                Scalars.mapAll(joined.requests(), request -> request.markFiltered(List.of(), common)));
     }
 }

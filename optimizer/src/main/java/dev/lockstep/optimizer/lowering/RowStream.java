@@ -7,6 +7,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.optimizer.rewrite.TemporalPredicates;
 import dev.lockstep.plan.physical.Distribution;
@@ -118,13 +119,23 @@ record RowStream(
     }
 
     RowStream prefilter(List<Expression> conjuncts) {
-        return new RowStream(builder, node, bindings, measures, predicates, appendConjuncts(prefilters, conjuncts));
+        return new RowStream(
+                builder,
+                node,
+                bindings,
+                measures,
+                predicates,
+                appendConjuncts(prefilters, conjuncts).stream()
+                        .filter(conjunct -> !ErrorChecks.isCheck(conjunct))
+                        .toList());
     }
 
     private List<Expression> appendConjuncts(List<Expression> pending, List<Expression> conjuncts) {
         return Stream.concat(
                         pending.stream(),
-                        conjuncts.stream().flatMap(conjunct -> Expressions.splitConjuncts(bind(conjunct)).stream()))
+                        conjuncts.stream()
+                                .flatMap(conjunct ->
+                                        Expressions.splitConjuncts(ErrorChecks.simplify(bind(conjunct))).stream()))
                 .distinct()
                 .toList();
     }

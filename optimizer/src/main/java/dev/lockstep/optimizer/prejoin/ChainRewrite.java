@@ -3,6 +3,8 @@ package dev.lockstep.optimizer.prejoin;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.prejoin.MergedTables.TableColumn;
+import dev.lockstep.optimizer.relation.ErrorChecks;
+import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
  * @param owner the source that is the table. If it is a step, the new lookup replaces it; if it is the root, follows it.
  * @param dimensions the sources that the extended table holds as if by LEFT joins
  */
-record ChainRewrite(RelationNode.Chained target, int owner, List<Integer> dimensions) {
+record ChainRewrite(RelationNode.Aggregation target, int owner, List<Integer> dimensions) {
     /** Returns the columns of the replaced sources that the chain refers to. */
     List<TableColumn> listUsedColumns() {
         List<Expression> expressions = new ArrayList<>(target.listOutputExpressions());
@@ -49,13 +51,26 @@ record ChainRewrite(RelationNode.Chained target, int owner, List<Integer> dimens
         });
         List<JoinStep> steps = new ArrayList<>(Scalars.mapAll(keptSources, this::getStep));
         steps.add(newSource - 1, createStep(extended));
-        List<Expression> matchTests = dimensions.stream()
+        List<JoinStep> tested = dimensions.stream()
                 .map(this::getStep)
                 .filter(step -> step.kind() != JoinKind.LEFT)
-                .map(step -> createMatchTest(step.kind(), extended.referTo(markers.apply(step.relation()), newSource)))
                 .toList();
+        List<Expression> matchTests = Scalars.mapAll(
+                tested,
+                step -> createMatchTest(step.kind(), extended.referTo(markers.apply(step.relation()), newSource)));
+        JoinChain chain = target.chain().withSteps(steps).mapExpressions(translate);
         return target.rebuild(
-                target.chain().withSteps(steps).mapExpressions(translate).addMatchTests(matchTests), translate);
+                chain.addMatchTests(
+                        matchTests, tested.stream().allMatch(this::raisesKeyError) ? matchTests : List.of()),
+                translate);
+    }
+
+    /** Returns whether the target fails without a match test if the step's key, or the lookup of its owner, is an error. */
+    private boolean raisesKeyError(JoinStep step) {
+        return ErrorChecks.reachesAny(
+                target.chain(),
+                step.getLeftKeys().getFirst(),
+                Scalars.concatenate(target.chain().predicates(), target.listGroupKeys()));
     }
 
     private JoinStep createStep(MergedTables extended) {

@@ -47,12 +47,14 @@ public final class DimensionPrejoin {
     public static Map<RelationNode.Chained, RelationNode.Chained> rewrite(
             Collection<RelationNode.Chained> targets, Relations relations) {
         Map<Relation, DimensionPrejoin> prejoinsByTable = new LinkedHashMap<>();
-        targets.stream()
+        List<RelationNode.Aggregation> aggregations = targets.stream()
                 .filter(RelationNode.Aggregation.class::isInstance)
-                .forEach(target -> collectDimensions(target.chain(), prejoinsByTable));
+                .map(RelationNode.Aggregation.class::cast)
+                .toList();
+        aggregations.forEach(target -> collectDimensions(target.chain(), prejoinsByTable));
         Map<RelationNode.Chained, RelationNode.Chained> replacements = new HashMap<>();
         for (DimensionPrejoin prejoin : prejoinsByTable.values()) {
-            List<ChainRewrite> rewrites = targets.stream()
+            List<ChainRewrite> rewrites = aggregations.stream()
                     .filter(target -> !replacements.containsKey(target))
                     .map(prejoin::findRewrite)
                     .flatMap(Optional::stream)
@@ -78,9 +80,9 @@ public final class DimensionPrejoin {
         }
     }
 
-    private Optional<ChainRewrite> findRewrite(RelationNode.Chained target) {
+    private Optional<ChainRewrite> findRewrite(RelationNode.Aggregation target) {
         JoinChain chain = target.chain();
-        if (target instanceof RelationNode.Aggregation && factRoots.contains(chain.root())) {
+        if (factRoots.contains(chain.root())) {
             for (int source = 1; source <= chain.steps().size(); source++) {
                 JoinStep step = chain.steps().get(source - 1);
                 if (step.relation().equals(key.table()) && ForeignKey.isTableLookup(step)) {
@@ -89,9 +91,7 @@ public final class DimensionPrejoin {
             }
         }
         List<Integer> sources = findDimensionSources(chain, 0);
-        return target instanceof RelationNode.Aggregation && !sources.isEmpty()
-                ? Optional.of(new ChainRewrite(target, 0, sources))
-                : Optional.empty();
+        return sources.isEmpty() ? Optional.empty() : Optional.of(new ChainRewrite(target, 0, sources));
     }
 
     private List<Integer> findDimensionSources(JoinChain chain, int owner) {
@@ -126,7 +126,7 @@ public final class DimensionPrejoin {
                 rewrite.target(), rewrite.apply(extended, dimension -> requireNonNull(markers.get(dimension)))));
     }
 
-    /** Prefers a column that is stored anyway, if it is never NULL and is text, which no increment turns into an error. */
+    /** Prefers a column that is stored anyway, if it is never NULL and is text, which no increment changes. */
     private static TableColumn chooseMarker(Relation dimension, Set<TableColumn> used) {
         return IntStream.range(0, dimension.getColumnCount())
                 .filter(column -> dimension.isNonNull(column)

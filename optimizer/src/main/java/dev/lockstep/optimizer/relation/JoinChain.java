@@ -2,6 +2,7 @@ package dev.lockstep.optimizer.relation;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
@@ -11,9 +12,10 @@ import java.util.function.UnaryOperator;
  * A left-deep join with the conjuncts that filter its result. The root is source 0 and step i adds source i + 1; see
  * {@link Scalars} for the column indexes. Chains with equal prefixes therefore have equal expressions over them.
  *
- * @param matchTests the predicates that test whether a lookup found a row; they never fail
- * @param defersErrors whether the chain serves a family of views, so that a row for which a predicate fails must reach
- *     the sink, which knows the one view that depends on it
+ * @param matchTests the predicates that test whether a lookup found a row, and whose errors another part of the target
+ *     raises, so that filtering by them once is enough
+ * @param defersErrors whether a row for which a predicate fails must reach the consumer, with the error in a check column:
+ *     the sink of a family, which knows the one view that depends on the row, or a join, which may drop it
  */
 public record JoinChain(
         Relation root,
@@ -40,14 +42,37 @@ public record JoinChain(
         return new JoinChain(root, otherSteps, predicates, temporalFilters, matchTests, defersErrors);
     }
 
-    public JoinChain addMatchTests(List<Expression> tests) {
+    /** Adds {@code tests} to the predicates, and {@code testsRaisedElsewhere} to the match tests. */
+    public JoinChain addMatchTests(List<Expression> tests, List<Expression> testsRaisedElsewhere) {
         return new JoinChain(
                 root,
                 steps,
                 Scalars.concatenate(predicates, tests),
                 temporalFilters,
-                Scalars.concatenate(matchTests, tests),
+                Scalars.concatenate(matchTests, testsRaisedElsewhere),
                 defersErrors);
+    }
+
+    public JoinChain deferErrors() {
+        return new JoinChain(root, steps, predicates, temporalFilters, matchTests, true);
+    }
+
+    /** Returns the predicates that are not match tests. */
+    public List<Expression> listRaisingPredicates() {
+        return predicates.stream()
+                .filter(predicate -> !matchTests.contains(predicate))
+                .toList();
+    }
+
+    /** Returns false only if {@code expression} is never an error. An update can store one in any column but a primary key's. */
+    public boolean mayBeError(Expression expression) {
+        List<Integer> primaryKey = root.getNode() instanceof RelationNode.Table table
+                ? table.definition().primaryKey()
+                : List.of();
+        return Expressions.isFallible(expression)
+                || Expressions.containsNode(
+                        expression,
+                        part -> part instanceof ColumnReference column && !primaryKey.contains(column.index()));
     }
 
     /** Replaces each expression over the chain's columns. */

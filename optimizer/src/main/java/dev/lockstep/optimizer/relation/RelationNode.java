@@ -57,11 +57,20 @@ public sealed interface RelationNode {
     }
 
     /**
-     * COUNT and SUM by {@code keys} and {@code routeKeys}. The columns are the keys, the calls, the route keys and, if the
-     * chain defers errors, a check column that is true or the error of a predicate.
+     * COUNT and SUM by {@code keys} and {@code routeKeys}. The columns are the keys, the calls, if the chain defers errors
+     * a check column that is true or the error of a predicate, and the route keys.
      */
     record Aggregation(JoinChain chain, List<Expression> keys, List<AggregateCall> calls, List<Expression> routeKeys)
             implements Chained {
+        public int getFirstRouteColumn() {
+            return keys.size() + calls.size() + (chain.defersErrors() ? 1 : 0);
+        }
+
+        /** Returns the keys and the route keys, without duplicates. */
+        public List<Expression> listGroupKeys() {
+            return Stream.concat(keys.stream(), routeKeys.stream()).distinct().toList();
+        }
+
         @Override
         public List<Expression> listOutputExpressions() {
             return Stream.concat(Stream.of(keys, routeKeys), calls.stream().map(AggregateCall::arguments))

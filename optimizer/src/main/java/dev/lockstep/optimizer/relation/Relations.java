@@ -64,10 +64,10 @@ public final class Relations {
                             && chain.isNonNull(call.arguments().getFirst()));
             attributes.add(new Attribute(call.type(), nonNull));
         }
-        attributes.addAll(describeExpressions(chain, aggregation.routeKeys()));
         if (chain.defersErrors()) {
             attributes.add(new Attribute(DataType.BOOLEAN, true));
         }
+        attributes.addAll(describeExpressions(chain, aggregation.routeKeys()));
         return attributes;
     }
 
@@ -106,7 +106,7 @@ public final class Relations {
     }
 
     private static List<Integer> getGroupKeyColumns(RelationNode.Aggregation aggregation) {
-        int firstRouteColumn = aggregation.keys().size() + aggregation.calls().size();
+        int firstRouteColumn = aggregation.getFirstRouteColumn();
         return Scalars.concatenate(
                 Scalars.listIndexes(aggregation.keys().size()),
                 IntStream.range(

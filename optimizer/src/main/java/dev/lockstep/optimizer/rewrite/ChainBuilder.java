@@ -2,9 +2,12 @@ package dev.lockstep.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.ConstantEquality;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
@@ -91,7 +94,10 @@ final class ChainBuilder {
         return new JoinStep(relation, source.kind(), keys, residual, choice.access());
     }
 
-    /** Applies the source's own conjuncts before the join, except those that could fail on a row without a match. */
+    /**
+     * Applies the source's own conjuncts before the join, except those that can fail. An inner join's source keeps the rows
+     * in which they meet an error, and gets a check column, because such a row may have no match.
+     */
     private Relation filterSource(int index) {
         JoinOrder.Source source = sources.get(index);
         List<Expression> own = source.conjuncts().stream()
@@ -99,8 +105,22 @@ final class ChainBuilder {
                 .filter(conjunct -> Expressions.containsNow(conjunct) || !Expressions.isFallible(conjunct))
                 .toList();
         source.conjuncts().removeAll(own);
-        return relations.select(
-                createChain(source.relation(), List.of(), Scalars.mapAll(own, Scalars::localize)),
-                source.relation().getColumns());
+        JoinChain filtered = createChain(source.relation(), List.of(), Scalars.mapAll(own, Scalars::localize));
+        List<Expression> columns = source.relation().getColumns();
+        Expression check = Expressions.and(
+                Scalars.concatenate(filtered.predicates(), ErrorChecks.listChecks(filtered, List.of())));
+        if (source.kind() != JoinKind.INNER || !filtered.mayBeError(check) || fixesKeyColumn(filtered)) {
+            return relations.select(filtered, columns);
+        }
+        source.conjuncts().add(ErrorChecks.createCheck(Scalars.createColumn(index, columns.size(), DataType.BOOLEAN)));
+        return relations.select(filtered.deferErrors(), Scalars.concatenate(columns, List.of(check)));
+    }
+
+    /** The rest of such a key counts as unique, which a row with an error in the fixed column would violate. */
+    private static boolean fixesKeyColumn(JoinChain chain) {
+        return ConstantEquality.listFixedColumns(chain.predicates()).stream()
+                .filter(chain::mayBeError)
+                .anyMatch(
+                        column -> chain.root().getUniqueKeys().stream().anyMatch(key -> key.contains(column.index())));
     }
 }

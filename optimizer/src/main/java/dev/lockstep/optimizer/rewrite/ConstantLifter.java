@@ -2,8 +2,8 @@ package dev.lockstep.optimizer.rewrite;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
-import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.ConstantEquality;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -98,10 +98,13 @@ final class ConstantLifter {
         }
         List<Expression> outputs = new ArrayList<>(Scalars.concatenate(selection.outputs(), lifted.routeKeys()));
         outputs.addAll(lifted.chain().predicates());
-        return describeAppendedColumns(
-                original,
-                new RelationNode.Selection(lifted.chain(), outputs),
-                lifted.routeKeys().size());
+        outputs.addAll(ErrorChecks.listChecks(selection.chain(), List.of()));
+        Relation relation = relations.intern(new RelationNode.Selection(lifted.chain(), outputs));
+        int firstCheck = original.getColumnCount() + lifted.routeKeys().size();
+        return new Lifted(
+                relation,
+                listRange(original.getColumnCount(), firstCheck),
+                relation.getColumns().subList(firstCheck, outputs.size()));
     }
 
     private Lifted liftAggregation(Relation original, RelationNode.Aggregation aggregation) {
@@ -109,21 +112,17 @@ final class ConstantLifter {
         if (lifted.routeKeys().isEmpty()) {
             return Lifted.unchanged(original);
         }
-        return describeAppendedColumns(
-                original,
-                new RelationNode.Aggregation(
-                        lifted.chain(), aggregation.keys(), aggregation.calls(), lifted.routeKeys()),
-                lifted.routeKeys().size());
-    }
-
-    /** Describes a node that has the original's columns, then {@code routeCount} route columns, and then checks. */
-    private Lifted describeAppendedColumns(Relation original, RelationNode node, int routeCount) {
+        RelationNode.Aggregation node = new RelationNode.Aggregation(
+                lifted.chain(), aggregation.keys(), aggregation.calls(), lifted.routeKeys());
         Relation relation = relations.intern(node);
-        int firstCheck = original.getColumnCount() + routeCount;
         return new Lifted(
                 relation,
-                IntStream.range(original.getColumnCount(), firstCheck).boxed().toList(),
-                relation.getColumns().subList(firstCheck, relation.getColumnCount()));
+                listRange(node.getFirstRouteColumn(), relation.getColumnCount()),
+                relation.getColumns().subList(original.getColumnCount(), node.getFirstRouteColumn()));
+    }
+
+    private static List<Integer> listRange(int from, int to) {
+        return IntStream.range(from, to).boxed().toList();
     }
 
     /** Checks are partition keys too, so that no limit hides a row with an error. */
@@ -140,10 +139,8 @@ final class ConstantLifter {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
-        List<Expression> sortKeyChecks = Scalars.mapAll(
-                topK.ordering(),
-                key -> Scalars.createPredicate(
-                        ScalarFunction.IS_NOT_DISTINCT_FROM, key.expression(), key.expression()));
+        List<Expression> sortKeyChecks =
+                Scalars.mapAll(topK.ordering(), key -> ErrorChecks.createCheck(key.expression()));
         Operator operator = new Operator.TopK(partitionColumns, topK.ordering(), topK.offset(), topK.limit(), true);
         return new Lifted(
                 relations.intern(new RelationNode.Partitioned(lifted.relation(), partitionColumns, operator)),

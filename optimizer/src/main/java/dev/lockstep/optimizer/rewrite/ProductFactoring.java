@@ -8,6 +8,7 @@ import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
@@ -108,10 +109,20 @@ final class ProductFactoring {
         if (innerKeys.isEmpty() || !facts.findUniqueKeys(innerKeys).isEmpty()) {
             return aggregation;
         }
+        boolean needsCheck = !facts.isTrivial();
         Relation inner = relations.intern(new RelationNode.Aggregation(
-                facts, innerKeys, Scalars.mapAll(aggregation.calls(), this::createInnerCall), List.of()));
+                needsCheck ? facts.deferErrors() : facts,
+                innerKeys,
+                Scalars.mapAll(aggregation.calls(), this::createInnerCall),
+                List.of()));
         UnaryOperator<Expression> translate = expression -> translate(expression, innerKeys);
-        JoinChain outer = new JoinChain(inner, List.of(step), outerPredicates, List.of()).mapExpressions(translate);
+        List<Expression> checks =
+                needsCheck ? List.of(ErrorChecks.createCheck(inner.getColumns().getLast())) : List.of();
+        JoinChain outer = new JoinChain(
+                inner,
+                List.of(step.mapExpressions(translate)),
+                Scalars.concatenate(Scalars.mapAll(outerPredicates, translate), checks),
+                List.of());
         List<AggregateCall> calls = Scalars.mapAll(
                 Scalars.listIndexes(aggregation.calls().size()),
                 index -> createOuterCall(

@@ -16,7 +16,7 @@ import java.util.List;
  * integral, weight 0 implies that all measures are 0. Only the operators that say so accept measures.
  *
  * <p>Expressions and column indexes refer to value columns. Keys compare by word equality, so NULL equals NULL. An
- * error word is an ordinary value in projections, group keys and exchange keys. In a predicate, join key or ordering it
+ * error word is an ordinary value in projections, group keys and exchange keys. In a predicate, right join key or ordering it
  * moves the row to the operator's retractable error collection, unless the operator has {@code keepErrors}.
  *
  * <p>Each stateful operator places its state by the {@link Distribution} of its inputs, which is hashed on a subset of
@@ -67,7 +67,8 @@ public sealed interface Operator {
      * Integrates its input, which may have measures, with all value columns as the group key. The output has no
      * measures; its columns are the keys, the total weight as a bigint, and each measure's sum (0 if empty, never NULL).
      * dOut = new row - old row for each changed group, once per timestamp. A group exists while its weight is not 0,
-     * except that without value columns the only group always exists, on the shard that owns the empty key.
+     * except that without value columns the only group always exists, on the shard that owns the empty key. An error in a key
+     * replaces the group's weight and sums, because the rows may belong to any group.
      */
     record Aggregate() implements Operator {}
 
@@ -85,6 +86,9 @@ public sealed interface Operator {
      *
      * <p>INNER: dOut = dLeft ⋈ (right + dRight) + left ⋈ dRight. SEMI and ANTI emit a left row while it has a match or
      * has none, and LEFT is INNER plus ANTI padded with NULLs. The optimizer lowers FULL to LEFT plus ANTI.
+     *
+     * <p>Every kind emits a left row with an error in a key once, with that error in all right columns, and INNER emits a pair
+     * whose residual is an error. Later operators raise these errors for the views that depend on the rows.
      *
      * @param residual a predicate over the left value columns followed by the right columns, usually TRUE
      * @param outputColumns indexes into the same concatenation; only left columns for SEMI and ANTI
@@ -147,7 +151,8 @@ public sealed interface Operator {
      * The rows for which {@code now() comparison bound} holds. dOut = the rows of dIn that qualify at this timestamp,
      * plus or minus the stored rows whose bound this timestamp crosses. Only rows with a future crossing are stored.
      *
-     * @param bound a timestamp or timestamptz; a row whose bound is NULL never qualifies
+     * @param bound a timestamp or timestamptz; a row whose bound is NULL never qualifies, and one whose bound is an
+     *     error always does
      */
     record TemporalFilter(Comparison comparison, Expression bound) implements Operator {}
 
@@ -163,7 +168,8 @@ public sealed interface Operator {
      * Publishes a family of views that differ only in constants; a single view has no route columns and one route. An
      * input row belongs to the view whose route has its values in {@code routeColumns}, or to none. It is then
      * filtered and projected, and an error in either step is an error of that view alone. An error in a route column
-     * is an error of all the views. No two routes have the same values. The input is hashed on columns that are route
+     * is an error of each view that the other route columns and the predicate allow.
+     * No two routes have the same values. The input is hashed on columns that are route
      * columns or are projected unchanged, so equal output rows of a view are on one shard.
      *
      * @param uniqueKey output columns on which no two rows of one view agree, or empty if none are known
