@@ -8,6 +8,7 @@ import dev.lockstep.core.LockstepException;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class ProducerChannel implements Connection.Handler {
     private final Object capacityMonitor = new Object();
     /** The sequence number of the oldest submission's first transaction. */
     private long firstSequence;
+
+    private long lastSendNanos = System.nanoTime();
+    private boolean isSendScheduled;
 
     private volatile long unacknowledgedBytes;
     private volatile @Nullable LockstepException failure;
@@ -107,9 +111,21 @@ final class ProducerChannel implements Connection.Handler {
     private void sendWaiting() {
         if (failure != null) {
             failSubmissions(failure);
-        } else if (connection.isOpen()) {
-            window.sendWaiting();
+        } else if (connection.isOpen() && window.hasWaitingSubmission()) {
+            long delayNanos = lastSendNanos + window.getSpacingNanos() - System.nanoTime();
+            if (delayNanos <= 0) {
+                lastSendNanos = System.nanoTime();
+                window.sendWaiting();
+            } else if (!isSendScheduled) {
+                isSendScheduled = true;
+                eventLoop.schedule(this::sendAfterSpacing, delayNanos, TimeUnit.NANOSECONDS);
+            }
         }
+    }
+
+    private void sendAfterSpacing() {
+        isSendScheduled = false;
+        sendWaiting();
     }
 
     private void addUnacknowledgedBytes(long byteCount) {

@@ -19,6 +19,8 @@ final class SendWindow {
     private static final int MAX_IN_FLIGHT_COUNT = 64;
     private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
     private static final long MAX_MERGED_BYTES = 96 << 10;
+    private static final int UNSPACED_COUNT = 4;
+    private static final long SPACING_NANOS_PER_SEGMENT = 4_000_000;
 
     /** Whole transactions in one segment, or one transaction in several chunks. */
     static final class Submission {
@@ -85,6 +87,25 @@ final class SendWindow {
         List<Submission> submissions = List.copyOf(waiting);
         waiting.clear();
         return submissions;
+    }
+
+    /**
+     * Returns how long to wait after a send, so that small segments are merged. The spacing grows with the segments in
+     * flight, which makes it a root of the acknowledgment latency: 5 ms at 25 ms, and 33 ms at 400 ms.
+     */
+    long getSpacingNanos() {
+        long waitingBytes = 0;
+        for (Submission submission : waiting) {
+            waitingBytes += submission.sizeBytes;
+            if (waitingBytes > MAX_MERGED_BYTES / 2 || submission.commits.isEmpty()) {
+                return 0;
+            }
+        }
+        return Math.max(0, inFlight.size() - UNSPACED_COUNT) * SPACING_NANOS_PER_SEGMENT;
+    }
+
+    boolean hasWaitingSubmission() {
+        return !waiting.isEmpty();
     }
 
     /** Sends what the window allows. */
