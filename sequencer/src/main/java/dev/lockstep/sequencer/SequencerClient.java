@@ -46,7 +46,7 @@ public final class SequencerClient {
     private final long incarnation;
     private Supplier<Map<String, String>> attributes = Map::of;
     private @Nullable Address recordSource;
-    private long completedTimestamp;
+    private Progress progress = Progress.INITIAL;
     private @Nullable CompletableFuture<StrictTimestamp> nextStrictRead;
     private boolean isStrictReadInFlight;
 
@@ -162,9 +162,14 @@ public final class SequencerClient {
 
     /** Reports that the workers have completed {@code timestamp}. Only the reports of following nodes pace the leader. */
     public void reportProgress(long timestamp) {
-        completedTimestamp = Math.max(completedTimestamp, timestamp);
+        reportProgress(timestamp, timestamp);
+    }
+
+    /** Also reports that the workers are ready for the successor of {@code readyTimestamp}, which may be in progress. */
+    public void reportProgress(long completedTimestamp, long readyTimestamp) {
+        progress = progress.merge(new Progress(completedTimestamp, readyTimestamp));
         if (recordSource != null && !recordListeners.isEmpty()) {
-            messenger.send(recordSource, SequencerProtocol.PROGRESS, new Progress(completedTimestamp));
+            messenger.send(recordSource, SequencerProtocol.PROGRESS, progress);
         }
     }
 
@@ -217,7 +222,7 @@ public final class SequencerClient {
     }
 
     private void renewLease() {
-        messenger.multicast(channel.getMembers(), SequencerProtocol.FOLLOW_RECORDS, new Progress(completedTimestamp));
+        messenger.multicast(channel.getMembers(), SequencerProtocol.FOLLOW_RECORDS, progress);
     }
 
     private void handleRecord(Address source, TimestampRecord record) {

@@ -200,7 +200,7 @@ public final class SequencerNode {
     }
 
     private void handleProgress(Progress progress) {
-        followers.recordProgress(progress.timestamp());
+        followers.recordProgress(progress);
         Leadership leader = getLeadership();
         if (leader != null) {
             leader.getIssuer().issueWhenDue();

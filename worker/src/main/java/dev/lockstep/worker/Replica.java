@@ -13,11 +13,11 @@ import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.RetentionPolicy;
 import dev.lockstep.worker.input.InputPrefetcher;
-import dev.lockstep.worker.input.InputPrefetcher.Input;
 import dev.lockstep.worker.input.RecordStream;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputPublisher;
 import dev.lockstep.worker.read.ReadService;
+import dev.lockstep.worker.shard.ProgressReporter;
 import dev.lockstep.worker.shard.ShardThread;
 import dev.lockstep.worker.shard.ShardThread.FinishedStep;
 import dev.lockstep.worker.shard.StepDriver;
@@ -41,6 +41,8 @@ final class Replica {
 
     private static final long OVERLOADED_STEP_MICROS = 250_000;
     private static final int YIELD_DIVISOR = 4;
+    private static final long CHECKPOINT_SPREAD_MILLIS = 10_000;
+    private static final long MAX_GROUP_SPACING_MILLIS = 400;
 
     private final WorkerContext context;
     private final int groupIndex;
@@ -50,6 +52,7 @@ final class Replica {
     private final Exchange exchange;
     private final RecordStream records;
     private final InputPrefetcher inputs;
+    private final ProgressReporter progress;
     private final StepDriver driver;
     private final FeedHistory history;
     private final OutputPublisher publisher;
@@ -82,7 +85,9 @@ final class Replica {
         exchange = new Exchange(messenger, layout, groupIndex, start, configuration.exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
         inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
-        driver = new StepDriver(environment, threads, groupIndex * threads.size(), exchange, this::completeStep);
+        progress = new ProgressReporter(environment, this::reportProgress);
+        driver = new StepDriver(
+                environment, threads, groupIndex * threads.size(), exchange, progress, this::completeStep);
         history =
                 new FeedHistory(environment.getClock(), blobs, configuration.historyBufferBytes(), this::startNextStep);
         publisher = new OutputPublisher(
@@ -230,15 +235,24 @@ final class Replica {
         }
         inputs.prefetchInput();
         TimestampRecord next = inputs.peekRecord();
-        if (phase != Phase.RUNNING || next == null || !driver.isIdle() || isYielding || history.isFull()) {
+        if (phase != Phase.RUNNING || next == null) {
+            return;
+        }
+        progress.handleInput(next.timestamp(), next.previousTimestamp());
+        if (!driver.isIdle() || isYielding || history.isFull()) {
             return;
         }
         if (next.catalog() != null || isBackfilling) {
             catalogChangeTimestamp = next.timestamp();
         }
-        Input input = next.catalog() != null && isBeingReplaced() ? null : inputs.pollInput();
-        if (input != null) {
-            driver.startStep(input);
+        if (next.catalog() == null || !isBeingReplaced()) {
+            driver.startStep(inputs.takeInput());
+        }
+    }
+
+    private void reportProgress(long reportedTimestamp, long readyTimestamp) {
+        if (phase == Phase.RUNNING && topology.isServing(layout.generation())) {
+            context.sequencers().reportProgress(reportedTimestamp, readyTimestamp);
         }
     }
 
@@ -257,9 +271,6 @@ final class Replica {
                 record.previousTimestamp(),
                 steps.stream().map(FinishedStep::output).toList());
         publisher.publishOutput(output);
-        if (topology.isServing(layout.generation())) {
-            context.sequencers().reportProgress(completedTimestamp);
-        }
         if (steps.getFirst().catalog().getVersion() != catalog.getVersion()) {
             catalog = steps.getFirst().catalog();
             configureHistory();
@@ -268,11 +279,18 @@ final class Replica {
         reads.completeTimestamp(completedTimestamp);
         if (record.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
+            blobs.deferWrites(getCheckpointDelay());
             checkpointer.handleCheckpoint(completedTimestamp, isNeeded && isWriter(), catalogChangeTimestamp);
             flaggedTimestamp = completedTimestamp;
         }
         yieldToCheckpoint();
         startNextStep();
+    }
+
+    /** The groups save a checkpoint one after another, because all at once they would delay the input on the log nodes. */
+    private Duration getCheckpointDelay() {
+        return Duration.ofMillis(
+                groupIndex * Math.min(MAX_GROUP_SPACING_MILLIS, CHECKPOINT_SPREAD_MILLIS / layout.getGroupCount()));
     }
 
     /**

@@ -32,7 +32,7 @@ public record WorkerConfiguration(
     /** Sizes the buffers from the JVM's maximum heap. */
     public static WorkerConfiguration createDefault(int threadCount, MemoryBudget memoryBudget) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        long checkpointBytesPerSecond = Math.max(2, threadCount) * CHECKPOINT_BYTES_PER_THREAD_SECOND;
+        long checkpointBytesPerSecond = threadCount * CHECKPOINT_BYTES_PER_THREAD_SECOND;
         return new WorkerConfiguration(
                 threadCount, false, memoryBudget, heapBytes / 4, heapBytes / 6, checkpointBytesPerSecond);
     }

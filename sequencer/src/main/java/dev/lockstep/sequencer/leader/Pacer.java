@@ -11,15 +11,14 @@ import java.util.function.IntSupplier;
  * Decides when the next timestamp is due, from the work that waits and the workers' progress.
  *
  * <p>While the workers keep up, timestamps follow at the configured interval. When a step takes longer, the next
- * timestamp is issued shortly before that step should end, so input collects into larger timestamps and not into a
- * queue. While the workers stall, input is still saved, up to a bounded backlog; after that it waits, and the clients
+ * timestamp waits until they are ready for it, so input collects into larger timestamps and not into a queue.
+ * While the workers stall, input is still saved, up to a bounded backlog; after that it waits, and the clients
  * refuse new submissions.
  */
 final class Pacer {
     /** No timestamp is due until work arrives or the workers advance. */
     static final long NEVER = Long.MAX_VALUE;
 
-    private static final int STEP_PERCENT_BEFORE_NEXT = 75;
     private static final int MAX_BACKLOG_COUNT = 64;
     private static final long TIMESTAMP_BYTES_PER_NODE = 256 << 10;
     private static final long MIN_TIMESTAMP_LIMIT_BYTES = 4 << 20;
@@ -88,8 +87,9 @@ final class Pacer {
         backlogBytesByTimestamp.put(timestamp, inputBytes);
     }
 
-    void recordProgress(long completedTimestamp) {
-        Map<Long, Long> completed = backlogBytesByTimestamp.headMap(completedTimestamp, true);
+    /** Removes the timestamps whose successors the workers are ready for from the backlog. */
+    void recordProgress(long readyTimestamp) {
+        Map<Long, Long> completed = backlogBytesByTimestamp.headMap(readyTimestamp, true);
         if (!completed.isEmpty()) {
             long nowMillis = clock.getMonotonicMillis();
             stepMillis = (stepMillis + Math.min(nowMillis - stepStartMillis, STALL_MILLIS) / completed.size()) / 2;
@@ -120,10 +120,9 @@ final class Pacer {
                 : intervalMillis;
         long dueMillis =
                 lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
-        return switch (backlogBytesByTimestamp.size()) {
-            case 0 -> dueMillis;
-            case 1 -> Math.max(dueMillis, stepStartMillis + stepMillis * STEP_PERCENT_BEFORE_NEXT / 100);
-            default -> hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
-        };
+        if (backlogBytesByTimestamp.isEmpty()) {
+            return dueMillis;
+        }
+        return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
     }
 }

@@ -2,19 +2,20 @@ package dev.lockstep.sequencer.leader;
 
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that hold a lease on new records, and the newest timestamp that any of them has completed. */
+/** The nodes that hold a lease on new records, and the furthest progress that any of them has reported. */
 public final class RecordFollowers {
     private static final long LEASE_MILLIS = 4 * SequencerProtocol.LEASE_RENEWAL_INTERVAL.toMillis();
 
     private final Messenger messenger;
     private final Map<Address, Long> leaseEndMillis = new LinkedHashMap<>();
-    private long completedTimestamp;
+    private Progress progress = Progress.INITIAL;
     private @Nullable TimestampRecord lastRecord;
 
     public RecordFollowers(Messenger messenger) {
@@ -28,12 +29,16 @@ public final class RecordFollowers {
         }
     }
 
-    public void recordProgress(long timestamp) {
-        completedTimestamp = Math.max(completedTimestamp, timestamp);
+    public void recordProgress(Progress reported) {
+        progress = progress.merge(reported);
     }
 
     long getCompletedTimestamp() {
-        return completedTimestamp;
+        return progress.completedTimestamp();
+    }
+
+    long getReadyTimestamp() {
+        return progress.readyTimestamp();
     }
 
     void publishRecord(TimestampRecord record) {

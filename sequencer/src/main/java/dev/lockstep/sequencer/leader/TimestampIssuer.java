@@ -85,7 +85,7 @@ public final class TimestampIssuer {
 
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
-        pacer.recordProgress(followers.getCompletedTimestamp());
+        pacer.recordProgress(followers.getReadyTimestamp());
         if (isCommitting || replica.getLeaderTerm() != term) {
             return;
         }

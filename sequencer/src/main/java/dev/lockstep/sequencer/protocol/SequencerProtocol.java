@@ -56,8 +56,16 @@ public final class SequencerProtocol {
     /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun. */
     public record FenceResponse(long firstTimestamp, GarbageFence fence) {}
 
-    /** The newest timestamp that the sender has completed. */
-    public record Progress(long timestamp) {}
+    /** The newest timestamp that the sender has completed, and the newest whose successor it is ready for. */
+    public record Progress(long completedTimestamp, long readyTimestamp) {
+        public static final Progress INITIAL = new Progress(0, 0);
+
+        public Progress merge(Progress other) {
+            return new Progress(
+                    Math.max(completedTimestamp, other.completedTimestamp),
+                    Math.max(readyTimestamp, other.readyTimestamp));
+        }
+    }
 
     public static final RpcType<Empty, LeaderStatus> FIND_LEADER =
             RpcType.of(200, Lane.LIVE, Empty.class, LeaderStatus.class);

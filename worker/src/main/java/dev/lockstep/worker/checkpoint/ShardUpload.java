@@ -51,7 +51,7 @@ final class ShardUpload {
     /** Captures the state as it is before the next step. */
     void start(@Nullable CheckpointManifest base) {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
-        nextTaskNanos = environment.getClock().getNanos();
+        nextTaskNanos = blobs.getWriteStartNanos();
         thread.getLoadCompletion().thenRun(this::scheduleTask);
     }
 

@@ -87,18 +87,15 @@ public final class InputPrefetcher {
         }
     }
 
-    /** Returns the next record, whether or not its input is complete, or null if it has not arrived. */
+    /** Returns the next record, or null until it has arrived and its input is complete. */
     public @Nullable TimestampRecord peekRecord() {
-        return pendingInputs.isEmpty() ? null : pendingInputs.element().input.record;
+        PendingInput next = pendingInputs.peek();
+        return next == null || next.input.segments.size() < next.segmentCount ? null : next.input.record;
     }
 
-    /** Returns the input of the next timestamp, or null if it is incomplete. */
-    public @Nullable Input pollInput() {
-        PendingInput next = pendingInputs.peek();
-        if (next == null || next.input.segments.size() < next.segmentCount) {
-            return null;
-        }
-        pendingInputs.remove();
+    /** Removes the input of the record that {@link #peekRecord} has returned. */
+    public Input takeInput() {
+        PendingInput next = pendingInputs.remove();
         prefetchedBytes -= next.sizeBytes;
         prefetchInput();
         return next.input;

@@ -18,6 +18,7 @@ import dev.lockstep.worker.input.InputPrefetcher.Input;
 import dev.lockstep.worker.shard.ShardThread.FinishedStep;
 import dev.lockstep.worker.shard.ShardThread.StageResult;
 import io.micrometer.core.instrument.Timer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,27 +26,33 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one timestamp at a time on a replica's shards, alternating their stages with exchanges. */
 public final class StepDriver {
-    /** The weight of the last step in {@link #getActiveMicros} is 1 in this many. */
-    private static final int SMOOTHING_DIVISOR = 8;
+    private static final Logger LOGGER = LoggerFactory.getLogger(StepDriver.class);
 
     private final Clock clock;
     private final List<ShardThread> threads;
     private final int firstShard;
     private final Exchange exchange;
+    private final ProgressReporter progress;
     private final BiConsumer<TimestampRecord, List<FinishedStep>> listener;
     private final Timer computeTimer;
     private final Timer exchangeTimer;
+    private final MovingAverage activeMicros = new MovingAverage();
     private @Nullable Step step;
-    private long activeMicros;
 
     private final class Step {
         final TimestampRecord record;
         final Map<Integer, StageResult> results = new TreeMap<>();
-        final long startNanos = clock.getNanos();
-        long exchangeNanos;
+        final long startMillis = clock.getWallMillis();
+
+        /** The durations of the stages and, between them, of the exchanges. */
+        final LongArrayList phaseMicros = new LongArrayList();
+
+        long phaseStartNanos = clock.getNanos();
         int stage;
 
         Step(TimestampRecord record) {
@@ -59,17 +66,34 @@ public final class StepDriver {
             }
             List<StageResult> stageResults = List.copyOf(results.values());
             results.clear();
+            endPhase();
             if (result.finishedStep() != null) {
                 finishStep(stageResults);
                 return;
             }
-            long exchangeStartNanos = clock.getNanos();
             List<byte[][]> outboxes =
                     stageResults.stream().map(StageResult::outbox).toList();
             exchange.exchangeStage(record.timestamp(), stage++, outboxes, parcels -> {
-                exchangeNanos += clock.getNanos() - exchangeStartNanos;
+                endPhase();
                 runStage(parcels);
+                if (stage == 1) {
+                    progress.handleFirstExchange(record.timestamp());
+                }
             });
+        }
+
+        private void endPhase() {
+            long nowNanos = clock.getNanos();
+            phaseMicros.add((nowNanos - phaseStartNanos) / 1_000);
+            phaseStartNanos = nowNanos;
+        }
+
+        private long sumAlternatePhases(int firstIndex) {
+            long micros = 0;
+            for (int index = firstIndex; index < phaseMicros.size(); index += 2) {
+                micros += phaseMicros.getLong(index);
+            }
+            return micros;
         }
 
         private void runStage(List<Parcel> parcels) {
@@ -84,11 +108,18 @@ public final class StepDriver {
         }
 
         private void finishStep(List<StageResult> stageResults) {
-            long computeNanos = clock.getNanos() - startNanos - exchangeNanos;
-            computeTimer.record(computeNanos, TimeUnit.NANOSECONDS);
-            exchangeTimer.record(exchangeNanos, TimeUnit.NANOSECONDS);
-            activeMicros += (computeNanos / 1_000 - activeMicros) / SMOOTHING_DIVISOR;
+            long computeMicros = sumAlternatePhases(0);
+            computeTimer.record(computeMicros, TimeUnit.MICROSECONDS);
+            exchangeTimer.record(sumAlternatePhases(1), TimeUnit.MICROSECONDS);
+            activeMicros.add(computeMicros);
+            LOGGER.debug(
+                    "Finished timestamp={}: startMillis={}, entryCount={}, phaseMicros={}",
+                    record.timestamp(),
+                    startMillis,
+                    record.entries().size(),
+                    phaseMicros);
             step = null;
+            progress.handleStepEnd(record.timestamp());
             exchange.completeTimestamp(record.timestamp());
             listener.accept(
                     record,
@@ -104,11 +135,13 @@ public final class StepDriver {
             List<ShardThread> threads,
             int firstShard,
             Exchange exchange,
+            ProgressReporter progress,
             BiConsumer<TimestampRecord, List<FinishedStep>> listener) {
         this.clock = environment.getClock();
         this.threads = threads;
         this.firstShard = firstShard;
         this.exchange = exchange;
+        this.progress = progress;
         this.listener = listener;
         this.computeTimer = environment.getMetrics().timer("lockstep.worker.step.compute");
         this.exchangeTimer = environment.getMetrics().timer("lockstep.worker.step.exchange");
@@ -120,7 +153,7 @@ public final class StepDriver {
 
     /** Returns the recent mean time for a step, less the time spent waiting for other groups. */
     public long getActiveMicros() {
-        return activeMicros;
+        return activeMicros.get();
     }
 
     public void startStep(Input input) {

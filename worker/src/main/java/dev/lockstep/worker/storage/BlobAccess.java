@@ -22,16 +22,30 @@ public final class BlobAccess implements AutoCloseable {
     private final Environment environment;
     private final LogClient log;
     private int failingReadCount;
+    private long writeStartNanos;
     private boolean isClosed;
 
     public BlobAccess(Environment environment, LogClient log) {
         this.environment = environment;
         this.log = log;
+        this.writeStartNanos = environment.getClock().getNanos();
     }
 
-    /** Returns an access to the same store that is closed independently. */
+    /** Returns an access to the same store that is closed independently, with the same deferral of writes. */
     public BlobAccess createSibling() {
-        return new BlobAccess(environment, log);
+        BlobAccess sibling = new BlobAccess(environment, log);
+        sibling.writeStartNanos = writeStartNanos;
+        return sibling;
+    }
+
+    /** Lets the writes that are requested during {@code delay} wait for its end. */
+    public void deferWrites(Duration delay) {
+        writeStartNanos = environment.getClock().getNanos() + delay.toNanos();
+    }
+
+    /** Returns the clock's value before which no write starts. */
+    public long getWriteStartNanos() {
+        return writeStartNanos;
     }
 
     /** Returns whether a read has failed for several seconds, as it does if its blob has been deleted. */
@@ -59,7 +73,13 @@ public final class BlobAccess implements AutoCloseable {
     }
 
     public void writeUntilDone(byte[] bytes, Consumer<BlobId> receiver) {
-        new Retry<>(() -> log.write(bytes, Lane.BULK), receiver, false).startAttempt();
+        Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, Lane.BULK), receiver, false);
+        long delayNanos = writeStartNanos - environment.getClock().getNanos();
+        if (delayNanos > 0) {
+            environment.getScheduler().schedule(Duration.ofNanos(delayNanos), retry::startAttempt);
+        } else {
+            retry.startAttempt();
+        }
     }
 
     @Override
