@@ -4,7 +4,9 @@ import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ public final class LocalEngine implements AutoCloseable {
     private final @Nullable ShardThreads threads;
     /** By stage parity and source, the payloads by destination. A stage reads those of the other parity. */
     private final byte[][][] @Nullable [] outboxes;
+
+    /** By stage and shard, the time that the last step took. */
+    private long[][] stageNanos = new long[0][];
 
     public LocalEngine(int shardCount, boolean isThreaded) {
         this(ShardConfiguration.of(0, shardCount), isThreaded);
@@ -53,14 +58,16 @@ public final class LocalEngine implements AutoCloseable {
     public List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
         StepOutput[] outputs = new StepOutput[shards.size()];
         int[] stageCounts = new int[shards.size()];
-        forEachShard(index -> {
+        long[] firstNanos = runOnShards(index -> {
             stageCounts[index] =
                     shards.get(index).beginStep(new StepInput(timestamp, assignSegments(segments, index), catalog));
             runStage(index, 0);
         });
+        stageNanos = new long[stageCounts[0]][];
+        stageNanos[0] = firstNanos;
         for (int nextStage = 1; nextStage < stageCounts[0]; nextStage++) {
             int stage = nextStage;
-            forEachShard(index -> {
+            stageNanos[stage] = runOnShards(index -> {
                 runStage(index, stage);
                 if (stage == stageCounts[0] - 1) {
                     outputs[index] = shards.get(index).finishStep();
@@ -68,6 +75,13 @@ public final class LocalEngine implements AutoCloseable {
             });
         }
         return List.of(outputs);
+    }
+
+    /** Returns, for each stage of the last step, the time that the shards worked in it. */
+    public List<LongSummaryStatistics> summarizeStageNanos() {
+        return Arrays.stream(stageNanos)
+                .map(nanos -> Arrays.stream(nanos).summaryStatistics())
+                .toList();
     }
 
     public Catalog getActiveCatalog() {
@@ -106,11 +120,19 @@ public final class LocalEngine implements AutoCloseable {
         outboxes[stage % 2][shardIndex] = shards.get(shardIndex).runStage(stage, inbox);
     }
 
-    private void forEachShard(IntConsumer task) {
+    /** Returns each shard's time in nanoseconds. */
+    private long[] runOnShards(IntConsumer task) {
+        long[] nanos = new long[shards.size()];
+        IntConsumer timedTask = index -> {
+            long startNanos = System.nanoTime();
+            task.accept(index);
+            nanos[index] = System.nanoTime() - startNanos;
+        };
         if (threads != null) {
-            threads.runOnAll(task);
+            threads.runOnAll(timedTask);
         } else {
-            IntStream.range(0, shards.size()).forEach(task);
+            IntStream.range(0, shards.size()).forEach(timedTask);
         }
+        return nanos;
     }
 }

@@ -29,6 +29,8 @@ public final class ComputeBenchmark {
     private final EmbeddedBackend backend;
     private final Map<String, Object> figures = new LinkedHashMap<>();
 
+    private StageProfile stages = new StageProfile();
+
     private ComputeBenchmark(ComputeOptions options, PrintStream log) {
         this.options = options;
         this.log = log;
@@ -100,6 +102,7 @@ public final class ComputeBenchmark {
         OperatorProfile startProfile = OperatorProfile.collect(engine);
         long startRowCount = checker.getRowCount();
         long startSizeBytes = checker.getSizeBytes();
+        stages = new StageProfile();
         long[] stepNanos = runSteps(steps, options.maxDuration());
         Arrays.sort(stepNanos);
         long transactionCount = (long) stepNanos.length * options.transactionsPerTimestamp();
@@ -111,6 +114,7 @@ public final class ComputeBenchmark {
         figures.put("transactions_per_timestamp", options.transactionsPerTimestamp());
         figures.put("step_p50_ms", roundToHundredths(stepNanos[stepNanos.length / 2] / 1e6));
         figures.put("step_p99_ms", roundToHundredths(stepNanos[(int) (stepNanos.length * 0.99)] / 1e6));
+        figures.put("stage_mean_and_slowest_us", stages.listMicros());
         figures.put(
                 "deltas_per_transaction",
                 roundToHundredths((double) (checker.getRowCount() - startRowCount) / transactionCount));
@@ -130,6 +134,7 @@ public final class ComputeBenchmark {
         for (long totalNanos = 0; stepCount < steps.size() && totalNanos <= maxDuration.toNanos(); stepCount++) {
             stepNanos[stepCount] = runStep(steps.get(stepCount));
             totalNanos += stepNanos[stepCount];
+            stages.addStep(engine);
         }
         return Arrays.copyOf(stepNanos, stepCount);
     }
