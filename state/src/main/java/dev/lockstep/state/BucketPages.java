@@ -12,7 +12,6 @@ final class BucketPages {
     static final int PAGE_ROWS = 1 << PAGE_SHIFT;
 
     static final int MAX_SMALL_PAGE_COUNT = 4;
-    private static final int CACHE_LINE_BYTES = 64;
 
     private final RowStorage pages;
     private final ProbeBuffers buffers;
@@ -49,24 +48,39 @@ final class BucketPages {
         return (bucket.pages.getInt(index >>> PAGE_SHIFT) << PAGE_SHIFT) + (index & (PAGE_ROWS - 1));
     }
 
-    /** Appends an uninitialized row to a leaf and returns its id, or returns -1 if that needs a new page. */
-    int tryAppendRow(int leafIndex) {
-        int tail = tails[leafIndex];
-        if ((tail & (PAGE_ROWS - 1)) == 0) {
-            return -1;
+    /**
+     * Appends an uninitialized row to each of the first {@code count} leaves, and leaves their addresses in the shared buffer.
+     * The caller adds the pages that this starts to their buckets, in a loop of its own in which those misses overlap.
+     *
+     * @param leafIndexes is overwritten with the leaf of each new page
+     * @return the number of elements of {@code newPages}
+     */
+    int appendRows(int[] leafIndexes, int count, int[] newPages) {
+        buffers.prefetcher.prefetchElements(tails, leafIndexes, count);
+        long[] addresses = buffers.addresses;
+        int pageCount = 0;
+        for (int index = 0; index < count; index++) {
+            int leafIndex = leafIndexes[index];
+            int row = tails[leafIndex];
+            if ((row & (PAGE_ROWS - 1)) == 0) {
+                row = allocatePage();
+                newPages[pageCount] = row >>> PAGE_SHIFT;
+                leafIndexes[pageCount++] = leafIndex;
+            }
+            tails[leafIndex] = row + 1;
+            addresses[index] = row;
         }
-        tails[leafIndex] = tail + 1;
-        rowCount++;
-        return tail;
+        // Allocating a page can move a small table, so the ids become addresses only now.
+        for (int index = 0; index < count; index++) {
+            addresses[index] = getAddress((int) addresses[index]);
+        }
+        rowCount += count;
+        return pageCount;
     }
 
-    /** Starts a new page with an uninitialized row, and returns its id. */
-    int appendPage(Bucket bucket) {
-        int page = pages.allocateUninitializedRow();
-        bucket.pages.add(page);
-        tails[bucket.index] = Math.multiplyExact(page, PAGE_ROWS) + 1;
-        rowCount++;
-        return page << PAGE_SHIFT;
+    /** Returns the id of a new page's first row. */
+    private int allocatePage() {
+        return Math.multiplyExact(pages.allocateUninitializedRow(), PAGE_ROWS);
     }
 
     /** Loads a bucket's pages into the cache. */
@@ -94,11 +108,7 @@ final class BucketPages {
 
     private void prefetchPages(int[] pageIds, int count) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
-            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
-            pages.prefetchRows(pageIds, from, to, buffers);
-            for (int offset = CACHE_LINE_BYTES; offset < PAGE_ROWS * width * Long.BYTES; offset += CACHE_LINE_BYTES) {
-                buffers.prefetch(to - from, offset);
-            }
+            pages.prefetchRows(pageIds, from, Math.min(count, from + KeyIndex.BLOCK_SIZE), buffers);
         }
     }
 
@@ -123,10 +133,12 @@ final class BucketPages {
         tails[bucket.index] = 0;
         for (int index = 0; index < count; index += PAGE_ROWS) {
             int pageRowCount = Math.min(PAGE_ROWS, count - index);
-            Memory.putWords(getAddress(appendPage(bucket)), words, index * width, pageRowCount * width);
-            tails[bucket.index] += pageRowCount - 1;
-            rowCount += pageRowCount - 1;
+            int row = allocatePage();
+            Memory.putWords(getAddress(row), words, index * width, pageRowCount * width);
+            bucket.pages.add(row >>> PAGE_SHIFT);
+            tails[bucket.index] = row + pageRowCount;
         }
+        rowCount += count;
     }
 
     void free() {

@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,6 +36,18 @@ final class BucketTrie {
     /** Returns the index of the only leaf for a group hash, or {@link #DEEPER}. */
     int findLeafIndex(int groupHash) {
         return directory[groupHash >>> (Integer.SIZE - directoryBits)];
+    }
+
+    /** The batched form of {@link #findLeafIndex}, in place. */
+    void findLeafIndexes(int[] groupHashes, int count, Prefetcher prefetcher) {
+        int shift = Integer.SIZE - directoryBits;
+        for (int index = 0; index < count; index++) {
+            groupHashes[index] >>>= shift;
+        }
+        prefetcher.prefetchElements(directory, groupHashes, count);
+        for (int index = 0; index < count; index++) {
+            groupHashes[index] = directory[groupHashes[index]];
+        }
     }
 
     Bucket findLeaf(long path) {

@@ -1,7 +1,6 @@
 package dev.lockstep.state;
 
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Words;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.memory.Memory;
@@ -158,46 +157,32 @@ public final class DeltaTable {
     }
 
     private void appendBlock(long[][] columns, int from, int count) {
-        int[] rows = hashGroupKeys(columns, from, count);
-        int[] leafIndexes = buffers.relatedRows;
+        int[] leafIndexes = hashGroupKeys(columns, from, count);
+        trie.findLeafIndexes(leafIndexes, count, buffers.prefetcher);
         for (int index = 0; index < count; index++) {
-            leafIndexes[index] = trie.findLeafIndex(rows[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            int leafIndex = leafIndexes[index];
-            if (leafIndex == BucketTrie.DEEPER) {
-                leafIndex = trie.findLeaf(computePath(gatherKey(columns, from + index), 0)).index;
+            if (leafIndexes[index] == BucketTrie.DEEPER) {
+                leafIndexes[index] = trie.findLeaf(computePath(gatherKey(columns, from + index), 0)).index;
             }
-            int row = pages.tryAppendRow(leafIndex);
-            rows[index] = row >= 0 ? row : appendPage(trie.getLeaves().get(leafIndex));
         }
-        long[] addresses = buffers.addresses;
-        for (int index = 0; index < count; index++) {
-            addresses[index] = pages.getAddress(rows[index]);
-        }
-        buffers.prefetchEnds(count, (long) width * Long.BYTES);
+        int pageCount = pages.appendRows(leafIndexes, count, buffers.relatedRows);
+        buffers.prefetch(count, (long) width * Long.BYTES);
+        addPages(leafIndexes, buffers.relatedRows, pageCount);
         for (int column = 0; column < width; column++) {
-            storeColumn(columns[column], from, count, column);
+            buffers.handles.retainAll(columns[column], from, from + count, pool);
+            buffers.scatterWords(count, column, columns[column], from);
         }
     }
 
-    private void storeColumn(long[] words, int from, int count, int column) {
-        long[] addresses = buffers.addresses;
+    /** Adds new pages to their buckets, and lists the buckets that are due for a rewrite. */
+    private void addPages(int[] leafIndexes, int[] newPages, int count) {
         for (int index = 0; index < count; index++) {
-            long word = words[from + index];
-            Memory.putWord(addresses[index], column, word);
-            if (!Words.isInline(word)) {
-                pool.retain(word);
+            Bucket bucket = trie.getLeaves().get(leafIndexes[index]);
+            if (bucket.pages.size() * BucketPages.PAGE_ROWS >= Math.max(MIN_BUCKET_ROWS, bucket.rewriteCount)) {
+                bucket.rewriteCount = Integer.MAX_VALUE;
+                fullBuckets.add(bucket);
             }
+            bucket.pages.add(newPages[index]);
         }
-    }
-
-    private int appendPage(Bucket bucket) {
-        if (pages.getRowCount(bucket) >= Math.max(MIN_BUCKET_ROWS, bucket.rewriteCount)) {
-            bucket.rewriteCount = Integer.MAX_VALUE;
-            fullBuckets.add(bucket);
-        }
-        return pages.appendPage(bucket);
     }
 
     private void scanBucket(Bucket bucket, long[] groupKey, IntArrayList rows) {

@@ -119,6 +119,24 @@ public final class RowTable {
         index.findAll(keyColumns, count, rows);
     }
 
+    /**
+     * Like {@link #findAll}, and copies each row's word of {@code columns[i]} to {@code targets[i]} while the row is cached.
+     * An absent key gets arbitrary words.
+     *
+     * @return the number of absent keys
+     */
+    public int findAndRead(long[][] keyColumns, int count, int[] rows, int[] columns, long[][] targets) {
+        int absentCount = 0;
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            absentCount += index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
+            for (int target = 0; target < columns.length; target++) {
+                buffers.gatherWords(to - from, columns[target], targets[target], from);
+            }
+        }
+        return absentCount;
+    }
+
     /** Like {@link #findAll}, for rows that the caller is about to change. */
     public void findAllForUpdate(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {

@@ -141,9 +141,7 @@ abstract class JoinOperator extends StreamOperator {
     /** Returns a scratch array whose first {@code count} elements are their own indexes. */
     final int[] selectAll(int count) {
         int[] selection = scratch.allocateIndexes();
-        for (int index = 0; index < count; index++) {
-            selection[index] = index;
-        }
+        Scratch.listAllRows(selection, count);
         return selection;
     }
 }

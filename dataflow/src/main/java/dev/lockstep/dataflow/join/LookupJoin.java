@@ -9,6 +9,7 @@ import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.expression.Expressions;
@@ -16,7 +17,6 @@ import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
-import dev.lockstep.state.memory.Memory;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -119,17 +119,11 @@ public final class LookupJoin extends JoinOperator {
     private void joinLeftChunk(Batch rows) {
         int count = rows.getRowCount();
         left.addRows(rows, null);
-        int[] rightRows = scratch.allocateIndexes();
-        requireNonNull(right)
-                .table()
-                .findAll(Batches.projectColumns(rows, leftKeys).getColumns(), count, rightRows);
+        long[][] rightColumns = scratch.allocateColumns(rightCount);
         int[] matches = scratch.allocateIndexes();
-        int matchCount = 0;
-        for (int row = 0; row < count; row++) {
-            matches[matchCount] = row;
-            matchCount += rightRows[row] == RowTable.ABSENT ? 0 : 1;
-        }
-        Batch pairs = createPairs(rows, readRightColumns(rightRows, count));
+        int matchCount = readRightRows(rows, rightColumns, matches);
+        Batch pairs = createPairs(rows, rightColumns);
+
         matchCount = selectMatches(pairs, matches, matchCount);
         if (kind != JoinKind.ANTI) {
             emitPairs(pairs, matches, matchCount);
@@ -139,29 +133,35 @@ public final class LookupJoin extends JoinOperator {
         }
     }
 
-    private long[][] readRightColumns(int[] rightRows, int count) {
-        long[][] columns = scratch.allocateColumns(rightCount);
-        RowTable table = requireNonNull(right).table();
-        long[] addresses = scratch.allocateColumn();
-        int[] absentRows = scratch.allocateIndexes();
-        int absentCount = 0;
-        for (int row = 0; row < count; row++) {
-            // Row 0 has an address even in an empty table.
-            addresses[row] = table.getAddress(Math.max(0, rightRows[row]));
-            absentRows[absentCount] = row;
-            absentCount += rightRows[row] == RowTable.ABSENT ? 1 : 0;
+    /** Fills the needed right columns, with NULL for no match; lists the left rows that match, and returns their number. */
+    private int readRightRows(Batch rows, long[][] rightColumns, int[] matches) {
+        StoredRows stored = requireNonNull(right);
+        int count = rows.getRowCount();
+        int[] tableColumns = new int[neededRightColumns.length];
+        long[][] targets = new long[tableColumns.length][];
+        for (int index = 0; index < targets.length; index++) {
+            tableColumns[index] = stored.columns()[neededRightColumns[index]];
+            targets[index] = rightColumns[neededRightColumns[index]];
         }
-        for (int column : neededRightColumns) {
-            long[] words = columns[column];
-            int tableColumn = right.columns()[column];
-            for (int row = 0; row < count; row++) {
-                words[row] = Memory.getWord(addresses[row], tableColumn);
-            }
+        int[] rightRows = scratch.allocateIndexes();
+        long[][] keys = Batches.projectColumns(rows, leftKeys).getColumns();
+        int absentCount = stored.table().findAndRead(keys, count, rightRows, tableColumns, targets);
+        if (absentCount == 0) {
+            Scratch.listAllRows(matches, count);
+            return count;
+        }
+        int[] absentRows = scratch.allocateIndexes();
+        for (int row = 0, matchCount = 0; row < count; row++) {
+            matches[matchCount] = row;
+            absentRows[row - matchCount] = row;
+            matchCount += ~rightRows[row] >>> (Integer.SIZE - 1);
+        }
+        for (long[] words : targets) {
             for (int index = 0; index < absentCount; index++) {
                 words[absentRows[index]] = Words.NULL;
             }
         }
-        return columns;
+        return count - absentCount;
     }
 
     private void emitUnmatched(Batch rows, int[] matches, int matchCount) {

@@ -13,6 +13,8 @@ public final class Scratch {
     /** The most rows that an operator receives in one call. */
     public static final int CHUNK_ROWS = 1024;
 
+    private static final int[] ALL_ROWS = Batches.listRange(0, CHUNK_ROWS);
+
     private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private long[][] columns = new long[0][];
@@ -62,6 +64,11 @@ public final class Scratch {
 
     ArrayPool<int[]> getSlotArrays() {
         return slotArrays;
+    }
+
+    /** Sets the first {@code count} elements of {@code selection} to their own indexes. */
+    public static void listAllRows(int[] selection, int count) {
+        System.arraycopy(ALL_ROWS, 0, selection, 0, count);
     }
 
     /** Returns the top of the stack, for {@link #release}. */

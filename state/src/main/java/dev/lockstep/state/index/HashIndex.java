@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An off-heap multimap from 32-bit hashes to row ids: extendible hashing over linearly probed partitions.
  *
  * <p>A slot is {@code hash << 32 | (row + 1)}, or 0 if empty. The top bits of a hash select a partition and the next
- * bits its home slot, so slots are nearly in hash order. The only partition doubles until it fills a huge page. From
+ * bits its home slot, the first of an aligned window of four, so slots are nearly in hash order. The only partition doubles until it fills a huge page. From
  * then on a full partition splits in two, which bounds a pause by the time to rehash 2 MB.
  */
 public final class HashIndex {
@@ -101,30 +101,43 @@ public final class HashIndex {
     }
 
     /**
-     * The batched form of {@link #findFirst}, into {@code rows[from..to)}. It searches a window of slots from each home
-     * slot without branches, and probes further only for the hashes that are not there.
+     * The batched form of {@link #findFirst}, into {@code rows[from..to)}. It searches each home window without branches,
+     * and afterward probes further for the hashes that a full window lacks.
      */
     void findFirstAll(int[] hashes, int[] rows, int from, int to, ProbeBuffers buffers) {
         prefetchSlots(hashes, to - from, buffers);
-        for (int index = from; index < to; index++) {
-            rows[index] = searchWindow(buffers.addresses[index - from], hashes[index - from]);
+        long[] addresses = buffers.addresses;
+        int[] unresolved = buffers.selection;
+        int count = 0;
+        for (int index = 0; index < to - from; index++) {
+            int row = searchWindow(addresses[index], hashes[index]);
+            rows[from + index] = row;
+            unresolved[count] = index;
+            count += (row & ~getRow(Memory.getWord(addresses[index], WINDOW_SLOT_COUNT - 1))) >>> (Integer.SIZE - 1);
+        }
+        if (count > 0 && slotBits == MAX_SLOT_BITS) {
+            for (int index = 0; index < count; index++) {
+                addresses[index] = getWindowAddress(hashes[unresolved[index]], WINDOW_SLOT_COUNT);
+            }
+            buffers.prefetch(count, Long.BYTES);
+        }
+        for (int index = 0; index < count; index++) {
+            rows[from + unresolved[index]] = findFirst(hashes[unresolved[index]]);
         }
     }
 
     /** Loads the hashes' windows into the cache, with the misses overlapped, and leaves their addresses in the buffers. */
     public void prefetchSlots(int[] hashes, int count, ProbeBuffers buffers) {
         long[] addresses = buffers.addresses;
-        int lastWindowSlot = (1 << slotBits) - WINDOW_SLOT_COUNT;
         for (int index = 0; index < count; index++) {
-            long entry = directory[getDirectoryIndex(hashes[index])];
-            int slot = Math.min(getHomeSlot(hashes[index], getDepth(entry)), lastWindowSlot);
-            addresses[index] = getAddress(entry) + (long) slot * Long.BYTES;
+            addresses[index] = getWindowAddress(hashes[index], 0);
         }
+
         if (slotBits == MAX_SLOT_BITS && allocator.hasSpilled() && readAhead.shouldReadAhead(buffers, count)) {
             startReads(hashes, addresses, count);
         }
         if (getSizeBytes() >= ProbeBuffers.MIN_PREFETCH_BYTES) {
-            buffers.prefetchEnds(count, (long) WINDOW_SLOT_COUNT * Long.BYTES);
+            buffers.prefetch(count, Long.BYTES);
         }
     }
 
@@ -198,17 +211,21 @@ public final class HashIndex {
         directory = new long[0];
     }
 
-    private int searchWindow(long address, int hash) {
-        long match = selectIfMatching(Memory.getWord(address, 3), hash, 0);
-        match = selectIfMatching(Memory.getWord(address, 2), hash, match);
-        match = selectIfMatching(Memory.getWord(address, 1), hash, match);
-        match = selectIfMatching(Memory.getWord(address, 0), hash, match);
-        return match == 0 ? findFirst(hash) : getRow(match);
+    private long getWindowAddress(int hash, int slotOffset) {
+        long entry = directory[getDirectoryIndex(hash)];
+        int slot = (getHomeSlot(hash, getDepth(entry)) + slotOffset) & ((1 << slotBits) - 1);
+        return getAddress(entry) + (long) slot * Long.BYTES;
     }
 
-    private static long selectIfMatching(long content, int hash, long otherwise) {
-        long matchMask = (Integer.toUnsignedLong(getHash(content) ^ hash) - 1) >> (Long.SIZE - 1);
-        return otherwise ^ ((otherwise ^ content) & matchMask);
+    /**
+     * Returns a row with this hash in the window, or -1. Subtracting the content of row 0 leaves the row id of a matching slot
+     * and at least 2^32 - 1, unsigned, of any other; the sign bit is flipped to compare them as signed numbers.
+     */
+    private static int searchWindow(long address, int hash) {
+        long base = toContent(hash, 0) + Long.MIN_VALUE;
+        long first = Math.min(Memory.getWord(address, 0) - base, Memory.getWord(address, 1) - base);
+        long second = Math.min(Memory.getWord(address, 2) - base, Memory.getWord(address, 3) - base);
+        return (int) Math.min(Math.min(first, second), Long.MIN_VALUE + 0xFFFFFFFFL);
     }
 
     private int findSlot(Partition partition, int hash, int row) {
@@ -319,7 +336,7 @@ public final class HashIndex {
     }
 
     private int getHomeSlot(int hash, int depth) {
-        return hash << depth >>> (Integer.SIZE - slotBits);
+        return (hash << depth >>> (Integer.SIZE - slotBits)) & -WINDOW_SLOT_COUNT;
     }
 
     private int getNextSlot(int slot) {

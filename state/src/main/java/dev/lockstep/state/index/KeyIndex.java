@@ -1,7 +1,6 @@
 package dev.lockstep.state.index;
 
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Words;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
@@ -120,23 +119,26 @@ public final class KeyIndex {
         long[] states = buffers.words;
         Arrays.fill(states, 0, count, seed);
         for (int column = 0; column < width; column++) {
-            long[] words = keyColumns[column];
+            long[] words = buffers.columnHashes;
+            buffers.handles.hashAll(keyColumns[column], from, to, words, pool);
             for (int index = 0; index < count; index++) {
-                states[index] = mix(states[index], words[from + index]);
+                states[index] = mixHash(states[index], words[index]);
             }
         }
         return finishAll(states, count);
     }
 
-    /** Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. */
+    /**
+     * Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. The shared buffer
+     * then holds the rows' addresses, and some valid address for each absent key.
+     */
     public int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
         findCandidates(hashes, rows, from, to);
-        long[] differences = compareKeys(keyColumns, from, to);
+        for (int column = 0; column < width; column++) {
+            verifyCandidates(keyColumns, column, from, to, hashes, rows);
+        }
         int absentCount = 0;
         for (int index = from; index < to; index++) {
-            if (differences[index - from] != 0 && rows[index] >= 0) {
-                rows[index] = find(hashes[index - from], gatherKey(keyColumns, index));
-            }
             absentCount += rows[index] >>> (Integer.SIZE - 1);
         }
         return absentCount;
@@ -150,19 +152,27 @@ public final class KeyIndex {
         }
     }
 
-    /** Returns 0 for each candidate that has its key. It works by column, because short inner loops are slow. */
-    private long[] compareKeys(long[][] keyColumns, int from, int to) {
+    /** Looks up again each key that differs from its candidate in a column, which takes a collision of 32-bit hashes. */
+    private void verifyCandidates(long[][] keyColumns, int column, int from, int to, int[] hashes, int[] rows) {
         long[] addresses = buffers.addresses;
-        long[] differences = buffers.words;
-        Arrays.fill(differences, 0, to - from, 0);
-        for (int column = 0; column < width; column++) {
-            long[] words = keyColumns[column];
-            long offset = (long) column * Long.BYTES;
-            for (int index = 0; index < to - from; index++) {
-                differences[index] |= Memory.getLong(addresses[index] + offset) ^ words[from + index];
+        for (int index = findMismatch(keyColumns[column], column, from, from, to, rows);
+                index < to;
+                index = findMismatch(keyColumns[column], column, from, index + 1, to, rows)) {
+            rows[index] = find(hashes[index - from], gatherKey(keyColumns, index));
+            addresses[index - from] = storage.getAddress(Math.max(0, rows[index]));
+        }
+    }
+
+    /** Returns the first index from {@code start} on whose candidate exists and lacks its word, or {@code to}. */
+    private int findMismatch(long[] words, int column, int from, int start, int to, int[] rows) {
+        long[] addresses = buffers.addresses;
+        for (int index = start; index < to; index++) {
+            long difference = Memory.getWord(addresses[index - from], column) ^ words[index];
+            if ((difference & ~(rows[index] >> (Integer.SIZE - 1))) != 0) {
+                return index;
             }
         }
-        return differences;
+        return to;
     }
 
     private boolean hasProbeKey(int row) {
@@ -176,7 +186,11 @@ public final class KeyIndex {
     }
 
     private long mix(long state, long word) {
-        long product = (state ^ (Words.isHandle(word) ? pool.hash(word) : word)) * FIRST_MULTIPLIER;
+        return mixHash(state, pool.hash(word));
+    }
+
+    private static long mixHash(long state, long wordHash) {
+        long product = (state ^ wordHash) * FIRST_MULTIPLIER;
         return product ^ (product >>> Integer.SIZE);
     }
 

@@ -1,6 +1,8 @@
 package dev.lockstep.state.index;
 
+import dev.lockstep.core.Handles;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.memory.Prefetcher;
 
 /** Working memory for batched lookups, shared by the tables of one store so that it stays cached. */
 public final class ProbeBuffers {
@@ -13,8 +15,11 @@ public final class ProbeBuffers {
     public final int[] insertedRows = new int[KeyIndex.BLOCK_SIZE];
     public final int[] relatedRows = new int[KeyIndex.BLOCK_SIZE];
 
-    /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
-    long prefetchChecksum;
+    public final Prefetcher prefetcher = new Prefetcher();
+    public final Handles handles = new Handles();
+
+    final long[] columnHashes = new long[KeyIndex.BLOCK_SIZE];
+    final int[] selection = new int[KeyIndex.BLOCK_SIZE];
 
     private long[] bucketWords = new long[0];
 
@@ -26,27 +31,16 @@ public final class ProbeBuffers {
         return bucketWords;
     }
 
-    /**
-     * Loads the word at {@code offset} from each of the first {@code count} addresses. Java has no prefetch
-     * instruction, so the number of misses in flight is the number of iterations that fit the processor's reorder
-     * buffer. That is why the addresses are computed beforehand and this loop does nothing else.
-     */
-    public void prefetch(int count, long offset) {
-        long checksum = 0;
-        for (int index = 0; index < count; index++) {
-            checksum += Memory.getLong(addresses[index] + offset);
-        }
-        prefetchChecksum += checksum;
+    /** Prefetches {@code sizeBytes} from each of the first {@code count} addresses. */
+    public void prefetch(int count, long sizeBytes) {
+        prefetcher.prefetchRanges(addresses, count, sizeBytes);
     }
 
-    /** Like {@link #prefetch} for the first and the last word of {@code sizeBytes}, which may be in two cache lines. */
-    public void prefetchEnds(int count, long sizeBytes) {
-        long lastOffset = sizeBytes - Long.BYTES;
-        long checksum = 0;
+    /** Sets one column of the rows at the first {@code count} addresses. */
+    public void scatterWords(int count, int column, long[] source, int sourceOffset) {
         for (int index = 0; index < count; index++) {
-            checksum += Memory.getLong(addresses[index]) + Memory.getLong(addresses[index] + lastOffset);
+            Memory.putWord(addresses[index], column, source[sourceOffset + index]);
         }
-        prefetchChecksum += checksum;
     }
 
     /** Copies one column of the rows at the first {@code count} addresses. */

@@ -19,7 +19,7 @@ final class ReadAheadPolicy {
             return true;
         }
         long startNanos = System.nanoTime();
-        buffers.prefetch(Math.min(count, SAMPLE_COUNT), 0);
+        buffers.prefetcher.loadWords(buffers.addresses, Math.min(count, SAMPLE_COUNT), 0);
         if (System.nanoTime() - startNanos >= MIN_DISK_READ_NANOS) {
             remainingBlockCount = ENABLED_BLOCK_COUNT;
         }

@@ -55,10 +55,10 @@ public final class RowBits {
         if (words.length < ProbeBuffers.MIN_PREFETCH_BYTES / Long.BYTES) {
             return;
         }
-        long checksum = 0;
+        int[] wordIndexes = buffers.selection;
         for (int index = from; index < to; index++) {
-            checksum += words[Math.max(0, rows[index] >> WORD_SHIFT)];
+            wordIndexes[index - from] = Math.max(0, rows[index] >> WORD_SHIFT);
         }
-        buffers.prefetchChecksum += checksum;
+        buffers.prefetcher.prefetchElements(words, wordIndexes, to - from);
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.state.index;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.memory.Prefetcher;
 import dev.lockstep.state.memory.Region;
 import dev.lockstep.state.memory.Residency;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,7 +19,7 @@ public final class RowStorage {
     private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
     private static final long MAX_SMALL_BYTES = 1 << 20;
     private static final long MAX_HOT_BYTES = 32 << 20;
-    private static final int CACHE_LINE_BYTES = 64;
+
     private static final int INITIAL_CAPACITY = 4;
 
     private final Allocator allocator;
@@ -115,11 +116,8 @@ public final class RowStorage {
         if (!regions.isEmpty() && allocator.hasSpilled() && readAhead.shouldReadAhead(buffers, to - from)) {
             startReads(rows, from, to);
         }
-        if (CACHE_LINE_BYTES % rowBytes == 0) {
-            buffers.prefetch(to - from, 0);
-        } else {
-            buffers.prefetchEnds(to - from, rowBytes);
-        }
+        boolean isInOneLine = !regions.isEmpty() && Prefetcher.CACHE_LINE_BYTES % rowBytes == 0;
+        buffers.prefetch(to - from, isInOneLine ? Long.BYTES : rowBytes);
     }
 
     public void free() {

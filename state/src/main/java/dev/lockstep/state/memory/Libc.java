@@ -15,8 +15,9 @@ final class Libc {
     static final long HUGE_PAGE_BYTES = 2L << 20;
     static final int PAGE_BYTES = 4096;
 
-    private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+    static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
     private static final int PROT_READ_WRITE = 0x3;
+    private static final int PROT_READ_EXECUTE = 0x5;
     private static final int MAP_SHARED_FIXED = 0x1 | 0x10;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x2 | (IS_LINUX ? 0x20 | 0x4000 : 0x1000);
     private static final long MAP_FAILED = -1;
@@ -31,6 +32,8 @@ final class Libc {
     private static final MethodHandle MMAP = link(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle MPROTECT =
+            link("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MADVISE =
             link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
@@ -79,6 +82,14 @@ final class Libc {
             advise(address, sizeBytes, MADV_HUGEPAGE);
         }
         return address;
+    }
+
+    /** Copies machine code to read-only, executable memory and returns its address, or 0 if the system forbids that. */
+    static long mapCode(byte[] code) {
+        long sizeBytes = code.length;
+        long address = map(0, sizeBytes, MAP_PRIVATE_ANONYMOUS, -1, 0);
+        Memory.putBytes(address, code);
+        return call(() -> (int) MPROTECT.invokeExact(address, sizeBytes, PROT_READ_EXECUTE)) == 0 ? address : 0;
     }
 
     /** Replaces the mapping at {@code address} by a range of a file, with the kernel's read-ahead turned off. */

@@ -1,0 +1,51 @@
+package dev.lockstep.core;
+
+/**
+ * Operations on the handles in a column of words. Handles and inline words mix unpredictably in a column of short and long
+ * texts, so they first list the handles without branching. An instance holds scratch space, so one thread owns it.
+ */
+public final class Handles {
+    private int[] indexes = new int[0];
+
+    /** Returns whether all of {@code words[from..to)} are inline. */
+    public static boolean areInline(long[] words, int from, int to) {
+        long minimum = 0;
+        for (int index = from; index < to; index++) {
+            minimum = Math.min(minimum, words[index]);
+        }
+        return Words.isInline(minimum);
+    }
+
+    /** Sets {@code hashes[0..to - from)} to {@link ValuePool#hash} of each of {@code words[from..to)}. */
+    public void hashAll(long[] words, int from, int to, long[] hashes, ValuePool pool) {
+        System.arraycopy(words, from, hashes, 0, to - from);
+        int count = listHandles(words, from, to);
+        for (int index = 0; index < count; index++) {
+            hashes[indexes[index] - from] = pool.hash(words[indexes[index]]);
+        }
+    }
+
+    /** Adds a reference for each handle among {@code words[from..to)}. */
+    public void retainAll(long[] words, int from, int to, ValuePool pool) {
+        int count = listHandles(words, from, to);
+        for (int index = 0; index < count; index++) {
+            pool.retain(words[indexes[index]]);
+        }
+    }
+
+    private int listHandles(long[] words, int from, int to) {
+        if (areInline(words, from, to)) {
+            return 0;
+        }
+        if (indexes.length < to - from) {
+            indexes = new int[2 * (to - from)];
+        }
+        int[] found = indexes;
+        int count = 0;
+        for (int index = from; index < to; index++) {
+            found[count] = index;
+            count += (int) ((((words[index] ^ Words.FIRST_HANDLE) >>> Integer.SIZE) - 1) >>> (Long.SIZE - 1));
+        }
+        return count;
+    }
+}
