@@ -4,6 +4,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,7 @@ final class BlobRead {
             pendingCount++;
             peers.call(
                     candidates.next(),
-                    LogProtocol.getReadType(peers.getLane()),
-                    slice,
+                    peers.encodeRequest(LogProtocol.getReadType(peers.getLane()), slice),
                     response -> handleResponse(response.data()),
                     this::handleFailure);
         } else if (pendingCount == 0) {
@@ -57,11 +58,12 @@ final class BlobRead {
         handleResponse(null);
     }
 
-    private void handleResponse(byte @Nullable [] data) {
+    private void handleResponse(@Nullable ByteBuffer data) {
         pendingCount--;
         if (data != null) {
             timer.cancel();
-            result.complete(data);
+            int start = data.arrayOffset() + data.position();
+            result.complete(Arrays.copyOfRange(data.array(), start, start + data.remaining()));
         } else if (!result.isDone()) {
             askNextNode();
         }

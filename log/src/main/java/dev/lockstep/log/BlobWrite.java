@@ -8,6 +8,9 @@ import dev.lockstep.log.LogProtocol.WriteRequest;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.Messenger.EncodedRequest;
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +32,7 @@ final class BlobWrite {
     private final Map<Address, LockstepException> refusals = new LinkedHashMap<>();
     private final Cancellable timer;
     private @Nullable BlobId blob;
+    private @Nullable EncodedRequest<Empty> request;
 
     BlobWrite(LogPeers peers, Supplier<BlobId> idFactory, byte[] data) {
         this.peers = peers;
@@ -60,20 +64,18 @@ final class BlobWrite {
             return;
         }
         // The id is created only now, because the cluster uptime arrives together with the first view.
-        BlobId id = blob == null ? idFactory.get() : blob;
-        blob = id;
-        List<Address> targets = peers.getCandidates(id).stream()
+        if (blob == null || request == null) {
+            blob = idFactory.get();
+            request = peers.encodeRequest(
+                    LogProtocol.getWriteType(peers.getLane()), new WriteRequest(blob, ByteBuffer.wrap(data)));
+        }
+        List<Address> targets = peers.getCandidates(blob).stream()
                 .filter(node -> !pendingNodes.contains(node) && !holders.contains(node) && !refusals.containsKey(node))
                 .limit(count)
                 .toList();
         for (Address node : targets) {
             pendingNodes.add(node);
-            peers.call(
-                    node,
-                    LogProtocol.getWriteType(peers.getLane()),
-                    new WriteRequest(id, data),
-                    _ -> handleAcknowledgment(node),
-                    failure -> handleFailure(node, failure));
+            peers.call(node, request, _ -> handleAcknowledgment(node), failure -> handleFailure(node, failure));
         }
         if (pendingNodes.isEmpty()
                 && !refusals.isEmpty()

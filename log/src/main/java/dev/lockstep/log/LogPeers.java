@@ -6,6 +6,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.Messenger.EncodedRequest;
 import dev.lockstep.transport.rpc.RpcType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,8 +75,11 @@ final class LogPeers {
                         < RETRY_HEDGE_DELAY_COUNT * getHedgeDelay().toMillis();
     }
 
-    <Q, R> void call(
-            Address node, RpcType<Q, R> type, Q request, Consumer<R> onResponse, Consumer<Throwable> onFailure) {
+    <Q, R> EncodedRequest<R> encodeRequest(RpcType<Q, R> type, Q request) {
+        return messenger.encodeRequest(type, request);
+    }
+
+    <R> void call(Address node, EncodedRequest<R> request, Consumer<R> onResponse, Consumer<Throwable> onFailure) {
         long nowMillis = getEnvironment().getClock().getMonotonicMillis();
         if (!silences.containsKey(node)) {
             silences.computeIfAbsent(node, _ -> new Silence()).startMillis = nowMillis;
@@ -84,7 +88,7 @@ final class LogPeers {
         Duration timeout = Duration.ofSeconds(lane == Lane.LIVE ? 2 : 10);
         getEnvironment()
                 .whenComplete(
-                        messenger.call(node, type, request, timeout),
+                        messenger.call(node, request, timeout),
                         response -> {
                             silences.remove(node);
                             onResponse.accept(response);

@@ -3,6 +3,7 @@ package dev.lockstep.log;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** The requests that log nodes serve. */
 public final class LogProtocol {
     /** Stores a blob; the response follows the fsync. Idempotent. */
-    public record WriteRequest(BlobId blob, byte[] data) {}
+    public record WriteRequest(BlobId blob, ByteBuffer data) {}
 
     /** The bytes of a slice, cut off at the end of the blob, or null if the node has no intact copy. */
-    public record ReadResponse(byte @Nullable [] data) {}
+    public record ReadResponse(@Nullable ByteBuffer data) {}
 
     /** Asks which of {@code blobs} the node lacks. */
     public record InventoryRequest(List<BlobId> blobs) {}

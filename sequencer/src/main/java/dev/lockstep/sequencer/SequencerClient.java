@@ -41,14 +41,14 @@ public final class SequencerClient {
     private final Environment environment;
     private final LeaderChannel channel;
     private final SubmissionSession session;
+    private final StrictReads strictReads;
     private final LogClient logClient;
     private final List<Consumer<TimestampRecord>> recordListeners = new ArrayList<>();
     private final long incarnation;
     private Supplier<Map<String, String>> attributes = Map::of;
     private @Nullable Address recordSource;
     private Progress progress = Progress.INITIAL;
-    private @Nullable CompletableFuture<StrictTimestamp> nextStrictRead;
-    private boolean isStrictReadInFlight;
+    private Duration batchInterval = Duration.ZERO;
 
     /** Joins the cluster as {@code descriptor}. {@code seeds} holds the address of at least one live sequencer. */
     public SequencerClient(Messenger messenger, List<Address> seeds, NodeDescriptor descriptor) {
@@ -62,6 +62,10 @@ public final class SequencerClient {
         this.environment = messenger.getEnvironment();
         this.channel = new LeaderChannel(messenger, seeds);
         this.session = new SubmissionSession(environment, channel);
+        this.strictReads = new StrictReads(
+                environment,
+                () -> readFromLeader(SequencerProtocol.GET_STRICT_TIMESTAMP, new Empty()),
+                this::getBatchInterval);
         this.logClient = new LogClient(messenger);
         this.incarnation = environment.getRandom().nextLong();
         messenger.register(SequencerProtocol.RECORD, this::handleRecord);
@@ -91,6 +95,11 @@ public final class SequencerClient {
         return session.submit(entries, catalogVersion);
     }
 
+    /** Returns for how long input may be collected for one submission: a fraction of the timestamps' recent spacing. */
+    public Duration getBatchInterval() {
+        return batchInterval;
+    }
+
     /** Returns false while {@link #submit} would be refused, so that the caller need not write the blob. */
     public boolean isAcceptingSubmissions() {
         return session.isAccepting();
@@ -103,12 +112,7 @@ public final class SequencerClient {
 
     /** Reads the newest timestamp linearizably. Concurrent calls share one quorum read that starts after them. */
     public CompletableFuture<StrictTimestamp> getStrictTimestamp() {
-        if (nextStrictRead == null) {
-            nextStrictRead = new CompletableFuture<>();
-        }
-        CompletableFuture<StrictTimestamp> result = nextStrictRead.copy();
-        startStrictRead();
-        return result;
+        return strictReads.readTimestamp();
     }
 
     /** Reads the newest catalog linearizably. */
@@ -205,22 +209,6 @@ public final class SequencerClient {
         });
     }
 
-    private void startStrictRead() {
-        CompletableFuture<StrictTimestamp> read = nextStrictRead;
-        if (read == null || isStrictReadInFlight) {
-            return;
-        }
-        nextStrictRead = null;
-        isStrictReadInFlight = true;
-        CompletableFuture<StrictTimestamp> response = readFromLeader(
-                        SequencerProtocol.GET_STRICT_TIMESTAMP, new Empty())
-                .whenComplete((_, _) -> {
-                    isStrictReadInFlight = false;
-                    startStrictRead();
-                });
-        environment.whenComplete(response, read::complete, read::completeExceptionally);
-    }
-
     private void renewLease() {
         messenger.multicast(channel.getMembers(), SequencerProtocol.FOLLOW_RECORDS, progress);
     }
@@ -245,6 +233,7 @@ public final class SequencerClient {
 
     private void applyHeartbeatResponse(HeartbeatResponse response) {
         channel.setMembers(response.members());
+        batchInterval = Duration.ofMillis(response.batchMillis());
         logClient.updateUptime(response.uptimeMillis());
         if (response.logView() != null) {
             logClient.updateView(response.logView());

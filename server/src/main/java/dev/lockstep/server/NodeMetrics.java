@@ -11,6 +11,10 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +27,26 @@ record NodeMetrics(Messenger messenger, SequencerClient sequencer, PrometheusMet
     private static final RpcType<RpcType.Empty, Scrape> SCRAPE =
             RpcType.of(400, Lane.BULK, RpcType.Empty.class, Scrape.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PERCENTILE_WINDOW = Duration.ofSeconds(15);
 
     /** Prometheus text. */
     public record Scrape(String text) {}
+
+    /** Creates a registry whose timers also report their recent median and 99th percentile. */
+    static PrometheusMeterRegistry createRegistry() {
+        PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        metrics.config().meterFilter(new MeterFilter() {
+            @Override
+            public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig defaults) {
+                return DistributionStatisticConfig.builder()
+                        .percentiles(0.5, 0.99)
+                        .expiry(PERCENTILE_WINDOW)
+                        .build()
+                        .merge(defaults);
+            }
+        });
+        return metrics;
+    }
 
     /** Creates a node's messenger, which answers requests for its metrics. Call it on the event loop. */
     static Messenger createMessenger(Environment environment, PrometheusMeterRegistry metrics) {

@@ -12,6 +12,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's producer. It stops reading from the socket while the stream's window is full. */
@@ -24,7 +25,8 @@ final class ProducerSession implements CommitListener {
     /** The messages that wait while the catalog is refreshed, the first of which needs it. */
     private final Deque<Message> backlog = new ArrayDeque<>();
 
-    private long unadmittedBytes;
+    private final AtomicLong unadmittedBytes = new AtomicLong();
+
     private boolean isRefused;
 
     ProducerSession(BinaryConnection connection, Message.OpenProducer request) {
@@ -85,23 +87,26 @@ final class ProducerSession implements CommitListener {
         ValidSegment segment =
                 ValidSegment.validate(ChangeSegment.wrap(append.segment()), catalog, connection.getUserName());
         int sizeBytes = append.segment().length + MESSAGE_OVERHEAD_BYTES;
-        unadmittedBytes += sizeBytes;
+        unadmittedBytes.addAndGet(sizeBytes);
         updateReading();
         (append.isPartial() ? stream.appendChunk(segment) : stream.appendSegment(segment))
-                .thenRunAsync(
-                        () -> {
-                            unadmittedBytes -= sizeBytes;
-                            updateReading();
-                        },
-                        connection.channel.eventLoop());
+                .thenRun(() -> releaseBytes(sizeBytes));
+    }
+
+    /** Runs on any thread, and wakes the connection's only if its reading may be paused. */
+    private void releaseBytes(int sizeBytes) {
+        if (unadmittedBytes.getAndAdd(-sizeBytes) >= MAX_UNADMITTED_BYTES) {
+            connection.channel.eventLoop().execute(this::updateReading);
+        }
     }
 
     void updateReading() {
         connection
                 .channel
                 .config()
-                .setAutoRead(
-                        backlog.isEmpty() && unadmittedBytes < MAX_UNADMITTED_BYTES && connection.channel.isWritable());
+                .setAutoRead(backlog.isEmpty()
+                        && unadmittedBytes.get() < MAX_UNADMITTED_BYTES
+                        && connection.channel.isWritable());
     }
 
     @Override

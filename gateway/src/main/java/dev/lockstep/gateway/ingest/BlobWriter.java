@@ -1,6 +1,8 @@
 package dev.lockstep.gateway.ingest;
 
-import dev.lockstep.core.ByteWriter;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
@@ -8,53 +10,66 @@ import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Writes segments to the log. Small segments share a blob, so that the cost of fsyncs and messages does not grow with
  * the number of producers. Large ones get blobs of their own, only a few at a time, and small ones overtake them.
+ * A stream's segments are adjacent in a shared blob, as they are in the timestamp, so that workers read them together.
  * Confined to the event loop.
  */
 final class BlobWriter {
     private static final long MIN_BLOB_SPACING_NANOS = Duration.ofMillis(3).toNanos();
     private static final int LARGE_SEGMENT_BYTES = 48 << 10;
-    private static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
+    private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
     private static final int MAX_LARGE_WRITE_COUNT = 6;
     private static final long MAX_UNWRITTEN_BYTES = 256 << 20;
 
-    private record Item(byte[] bytes, CompletableFuture<BlobSlice> slice) {}
+    private record Item(IngestStream stream, byte[] bytes, CompletableFuture<BlobSlice> slice) {}
 
     private final Environment environment;
     private final LogClient log;
+    private final Supplier<Duration> batchInterval;
+    private final Timer writeTimer;
     private final Deque<Item> smallItems = new ArrayDeque<>();
     private final Deque<Item> largeItems = new ArrayDeque<>();
     private int sharedWriteCount;
     private int largeWriteCount;
     private long unwrittenBytes;
+    private long smallItemBytes;
     private long nextSharedWriteNanos;
-    private boolean isSharedWriteScheduled;
+    private boolean isTimerSet;
 
-    BlobWriter(Environment environment, LogClient log) {
+    BlobWriter(Environment environment, LogClient log, Supplier<Duration> batchInterval) {
         this.environment = environment;
         this.log = log;
+        this.batchInterval = batchInterval;
+        this.writeTimer = environment.getMetrics().timer("lockstep.gateway.log.write");
         this.nextSharedWriteNanos = environment.getClock().getNanos();
     }
 
     /** Completes once a majority of the segment's copies is durable. */
-    CompletableFuture<BlobSlice> writeSegment(byte[] bytes) {
+    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes) {
         if (unwrittenBytes > MAX_UNWRITTEN_BYTES) {
             return CompletableFuture.failedFuture(LockstepException.format(
                     ErrorCode.OVERLOADED, "%d bytes are waiting for the log; retry later", unwrittenBytes));
         }
-        Item item = new Item(bytes, new CompletableFuture<>());
+        Item item = new Item(stream, bytes, new CompletableFuture<>());
         unwrittenBytes += bytes.length;
-        (bytes.length < LARGE_SEGMENT_BYTES ? smallItems : largeItems).add(item);
+        if (bytes.length < LARGE_SEGMENT_BYTES) {
+            smallItems.add(item);
+            smallItemBytes += bytes.length;
+        } else {
+            largeItems.add(item);
+        }
         startWrites();
         return item.slice();
     }
@@ -65,30 +80,47 @@ final class BlobWriter {
             Item item = largeItems.remove();
             writeBlob(item.bytes(), List.of(item), () -> largeWriteCount--);
         }
-        if (!isSharedWriteScheduled && sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
-            isSharedWriteScheduled = true;
+        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && smallItemBytes >= SHARED_BLOB_BYTES) {
+            writeSharedBlob();
+        }
+        if (!isTimerSet && sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
+            isTimerSet = true;
             long delayNanos =
                     Math.max(0, nextSharedWriteNanos - environment.getClock().getNanos());
-            environment.getScheduler().schedule(Duration.ofNanos(delayNanos), this::writeSharedBlob);
+            environment.getScheduler().schedule(Duration.ofNanos(delayNanos), this::handleTimer);
         }
     }
 
-    private void writeSharedBlob() {
-        List<Item> items = new ArrayList<>();
-        ByteWriter blob = new ByteWriter((int) Math.min(MAX_SHARED_BLOB_BYTES, unwrittenBytes));
-        while (!smallItems.isEmpty() && blob.getSize() < MAX_SHARED_BLOB_BYTES - LARGE_SEGMENT_BYTES) {
-            items.add(smallItems.remove());
-            blob.writeRaw(items.getLast().bytes());
+    private void handleTimer() {
+        isTimerSet = false;
+        if (sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
+            writeSharedBlob();
         }
-        isSharedWriteScheduled = false;
-        nextSharedWriteNanos = environment.getClock().getNanos() + MIN_BLOB_SPACING_NANOS;
-        sharedWriteCount++;
-        writeBlob(blob.toByteArray(), items, () -> sharedWriteCount--);
         startWrites();
     }
 
+    private void writeSharedBlob() {
+        ListMultimap<IngestStream, Item> itemsByStream =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
+        long sizeBytes = 0;
+        while (!smallItems.isEmpty() && sizeBytes < SHARED_BLOB_BYTES) {
+            Item item = smallItems.remove();
+            itemsByStream.put(item.stream(), item);
+            sizeBytes += item.bytes().length;
+        }
+        smallItemBytes -= sizeBytes;
+        nextSharedWriteNanos = environment.getClock().getNanos()
+                + Math.max(MIN_BLOB_SPACING_NANOS, batchInterval.get().toNanos());
+        sharedWriteCount++;
+        List<Item> items = List.copyOf(itemsByStream.values());
+        writeBlob(
+                Bytes.concat(items.stream().map(Item::bytes).toArray(byte[][]::new)), items, () -> sharedWriteCount--);
+    }
+
     private void writeBlob(byte[] blob, List<Item> items, Runnable slotRelease) {
+        long startNanos = environment.getClock().getNanos();
         CompletableFuture<BlobId> written = log.write(blob, Lane.LIVE).whenComplete((_, _) -> {
+            writeTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
             unwrittenBytes -= blob.length;
             slotRelease.run();
             environment.getScheduler().execute(this::startWrites);

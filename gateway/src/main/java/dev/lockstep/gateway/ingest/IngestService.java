@@ -11,11 +11,13 @@ import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Saves transactions: first their bytes in the log, then their order at the sequencers. */
 public final class IngestService {
@@ -33,15 +35,17 @@ public final class IngestService {
     private final List<Submission> submissions = new ArrayList<>();
     private final Counter transactionCounter;
     private final Counter byteCounter;
+    private final Timer submissionTimer;
 
     public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
         this.environment = environment;
         this.sequencer = sequencer;
         this.catalogs = catalogs;
-        this.blobWriter = new BlobWriter(environment, sequencer.getLogClient());
+        this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
         this.retryVerifier = new RetryVerifier(environment, sequencer.getLogClient());
         this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
         this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
+        this.submissionTimer = environment.getMetrics().timer("lockstep.gateway.submission");
     }
 
     /** Opens an exactly-once stream whose first transaction has firstSequence. Thread-safe. */
@@ -98,14 +102,16 @@ public final class IngestService {
         List<Submission> batch = List.copyOf(submissions);
         submissions.clear();
         if (!batch.isEmpty()) {
+            long startNanos = environment.getClock().getNanos();
             environment.whenComplete(
                     sequencer.submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion()),
-                    outcomes -> completeSubmissions(batch, outcomes),
+                    outcomes -> completeSubmissions(batch, outcomes, startNanos),
                     failure -> batch.forEach(submission -> submission.outcome().completeExceptionally(failure)));
         }
     }
 
-    private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes) {
+    private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes, long startNanos) {
+        submissionTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
         for (int index = 0; index < batch.size(); index++) {
             if (outcomes.get(index) instanceof EntryOutcome.Accepted) {
                 transactionCounter.increment(batch.get(index).entry().getAppliedCount());

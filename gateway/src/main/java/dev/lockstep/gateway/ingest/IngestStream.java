@@ -144,7 +144,7 @@ public final class IngestStream {
     }
 
     private void writeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
-        CompletableFuture<BlobSlice> slice = service.blobWriter.writeSegment(bytes);
+        CompletableFuture<BlobSlice> slice = service.blobWriter.writeSegment(this, bytes);
         entry.chunks.add(slice);
         entry.unwrittenChunkCount++;
         service.environment.whenComplete(

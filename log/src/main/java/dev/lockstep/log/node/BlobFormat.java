@@ -57,44 +57,43 @@ final class BlobFormat {
     }
 
     /** Adds the pieces of a record to {@code pieces}, without copying {@code data}. */
-    static void addRecord(BlobId blob, byte[] data, List<ByteBuffer> pieces) {
+    static void addRecord(BlobId blob, ByteBuffer data, List<ByteBuffer> pieces) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
                 .putInt(FORMAT_TAG)
                 .putLong(blob.createdUptimeMillis())
                 .putLong(blob.uniqueId())
-                .putInt(data.length);
+                .putInt(data.remaining());
         pieces.add(header.putInt(Hashing.computeChecksum(header.array(), 0, header.position()))
                 .flip());
-        for (int start = 0; start < data.length; start += BLOCK_BYTES) {
-            int length = Math.min(BLOCK_BYTES, data.length - start);
-            pieces.add(ByteBuffer.wrap(data, start, length));
-            pieces.add(ByteBuffer.wrap(Ints.toByteArray(computeBlockChecksum(blob, start, data, start, length))));
+        for (int start = 0; start < data.remaining(); start += BLOCK_BYTES) {
+            ByteBuffer block = data.slice(data.position() + start, Math.min(BLOCK_BYTES, data.remaining() - start));
+            pieces.add(block);
+            pieces.add(ByteBuffer.wrap(Ints.toByteArray(computeBlockChecksum(blob, start, block))));
         }
     }
 
     /**
-     * Returns bytes {@code [from, to)} of a blob, or null if they are damaged. {@code blocks} is positioned at the block
-     * that holds byte {@code from}.
+     * Returns bytes {@code [from, to)} of a blob, or null if they are damaged. {@code blocks} starts with the block that
+     * holds byte {@code from}; the result is a view of it, whose checksums have been moved out.
      */
-    static byte @Nullable [] decodeRange(Location location, int from, int to, ByteBuffer blocks) {
-        byte[] result = new byte[to - from];
+    static @Nullable ByteBuffer decodeRange(Location location, int from, int to, ByteBuffer blocks) {
+        ByteBuffer result = blocks.slice();
         for (int start = from / BLOCK_BYTES * BLOCK_BYTES; start < to; start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, location.sizeBytes() - start);
-            int position = blocks.position();
-            if (blocks.remaining() < length + CHECKSUM_BYTES
-                    || blocks.position(position + length).getInt()
-                            != computeBlockChecksum(
-                                    location.blob(), start, blocks.array(), blocks.arrayOffset() + position, length)) {
+            if (blocks.remaining() < length + CHECKSUM_BYTES) {
                 return null;
             }
-            int copyStart = Math.max(from, start);
-            blocks.get(
-                    position + copyStart - start, result, copyStart - from, Math.min(to, start + length) - copyStart);
+            ByteBuffer block = blocks.slice(blocks.position(), length);
+            if (blocks.position(blocks.position() + length).getInt()
+                    != computeBlockChecksum(location.blob(), start, block)) {
+                return null;
+            }
+            result.put(block.limit(Math.min(length, to - start)).position(Math.max(0, from - start)));
         }
-        return result;
+        return result.flip();
     }
 
-    /** Returns the intact records of a segment file, up to the first damaged header. */
+    /** Returns the intact records of a segment file, up to the first damaged header. Modifies {@code file}. */
     static List<Location> scanSegment(byte[] file) {
         List<Location> locations = new ArrayList<>();
         for (int offset = 0; offset <= file.length - HEADER_BYTES; ) {
@@ -135,10 +134,10 @@ final class BlobFormat {
         checkState(tag == FORMAT_TAG, "formatTag=%s of a log file is not supported", tag);
     }
 
-    private static int computeBlockChecksum(BlobId blob, int blobOffset, byte[] bytes, int offset, int length) {
+    private static int computeBlockChecksum(BlobId blob, int blobOffset, ByteBuffer block) {
         CRC32C checksum = new CRC32C();
         checksum.update(Longs.toByteArray(blob.uniqueId() + blobOffset / BLOCK_BYTES));
-        checksum.update(bytes, offset, length);
+        checksum.update(block.duplicate());
         return (int) checksum.getValue();
     }
 }

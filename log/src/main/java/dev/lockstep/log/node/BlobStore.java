@@ -57,8 +57,10 @@ final class BlobStore {
     BlobStore(Environment environment, Consumer<BlobId> onDamage) {
         this.environment = environment;
         this.onDamage = onDamage;
-        this.liveWriter = new SegmentWriter(environment, () -> createSegment(Lane.LIVE), () -> liveReservedBytes);
-        this.bulkWriter = new SegmentWriter(environment, () -> createSegment(Lane.BULK), () -> BULK_RESERVED_BYTES);
+        this.liveWriter =
+                new SegmentWriter(environment, Lane.LIVE, () -> createSegment(Lane.LIVE), () -> liveReservedBytes);
+        this.bulkWriter =
+                new SegmentWriter(environment, Lane.BULK, () -> createSegment(Lane.BULK), () -> BULK_RESERVED_BYTES);
     }
 
     /** Must complete before blobs are written. */
@@ -100,7 +102,7 @@ final class BlobStore {
     }
 
     /** Completes once {@code blob} is durable. Idempotent. */
-    CompletableFuture<Void> writeBlob(BlobId blob, byte[] data, Lane lane) {
+    CompletableFuture<Void> writeBlob(BlobId blob, ByteBuffer data, Lane lane) {
         if (containsBlob(blob)) {
             return completedFuture(null);
         }
@@ -114,7 +116,7 @@ final class BlobStore {
     }
 
     /** Returns the verified bytes of {@code slice}, cut off at the end of the blob, or nothing without an intact copy. */
-    CompletableFuture<Optional<byte[]>> readSlice(BlobSlice slice, Lane lane) {
+    CompletableFuture<Optional<ByteBuffer>> readSlice(BlobSlice slice, Lane lane) {
         Segment segment = segmentsByBlob.get(slice.blob());
         if (segment == null) {
             return completedFuture(Optional.empty());
@@ -127,7 +129,7 @@ final class BlobStore {
                 .getDisk()
                 .read(segment.getName(), fileOffset, Math.toIntExact(location.getBlockEnd(to) - fileOffset), lane)
                 .handle((blocks, failure) -> {
-                    byte[] data = failure == null
+                    ByteBuffer data = failure == null
                             ? BlobFormat.decodeRange(location, from, to, ByteBuffer.wrap(blocks))
                             : null;
                     if (data == null && segmentsByBlob.get(slice.blob()) != segment) {
@@ -142,7 +144,7 @@ final class BlobStore {
                 .thenCompose(Function.identity());
     }
 
-    CompletableFuture<Optional<byte[]>> readBlob(BlobId blob) {
+    CompletableFuture<Optional<ByteBuffer>> readBlob(BlobId blob) {
         return readSlice(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES), Lane.BULK);
     }
 

@@ -19,6 +19,7 @@ import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogNode {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SCRUB_PAUSE = Duration.ofSeconds(30);
-    private static final long SCRUB_BYTES_PER_MILLI = 8_000;
-    private static final long MIN_SCRUB_MILLIS_PER_BLOB = 5;
+    private static final long SCRUB_BYTES_PER_MILLI = 4_000;
+    private static final long MIN_SCRUB_MILLIS_PER_BLOB = 20;
 
     private final Messenger messenger;
     private final Environment environment;
@@ -121,8 +122,9 @@ public final class LogNode {
         });
     }
 
+    /** A response from the cache is encoded in the same turn of the event loop, while its bytes are valid. */
     private CompletableFuture<ReadResponse> readSlice(BlobSlice slice, Lane lane) {
-        byte[] cached = recentBlobs.readSlice(slice);
+        ByteBuffer cached = recentBlobs.readSlice(slice);
         return cached != null
                 ? completedFuture(new ReadResponse(cached))
                 : store.readSlice(slice, lane).thenApply(data -> new ReadResponse(data.orElse(null)));
@@ -163,7 +165,7 @@ public final class LogNode {
         }
         return store.readBlob(blob).thenCompose(data -> {
             long delayMillis =
-                    MIN_SCRUB_MILLIS_PER_BLOB + data.map(bytes -> bytes.length).orElse(0) / SCRUB_BYTES_PER_MILLI;
+                    MIN_SCRUB_MILLIS_PER_BLOB + data.map(ByteBuffer::remaining).orElse(0) / SCRUB_BYTES_PER_MILLI;
             CompletableFuture<Void> delay = new CompletableFuture<>();
             environment.getScheduler().schedule(Duration.ofMillis(delayMillis), () -> delay.complete(null));
             return delay;
@@ -176,7 +178,7 @@ public final class LogNode {
             return completedFuture(null);
         }
         return client.read(blob, Lane.BULK)
-                .thenCompose(data -> writeBlob(new WriteRequest(blob, data), Lane.BULK))
+                .thenCompose(data -> writeBlob(new WriteRequest(blob, ByteBuffer.wrap(data)), Lane.BULK))
                 .thenAccept(_ -> damagedBlobs.remove(blob));
     }
 }

@@ -8,10 +8,14 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import io.micrometer.core.instrument.Timer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -23,28 +27,32 @@ final class SegmentWriter {
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private record Append(
-            BlobId blob, byte[] data, BiConsumer<Segment, Location> onDurable, CompletableFuture<Void> result) {}
+            BlobId blob, ByteBuffer data, BiConsumer<Segment, Location> onDurable, CompletableFuture<Void> result) {}
 
     private final Environment environment;
     private final Supplier<Segment> segmentFactory;
     private final LongSupplier reserve;
+    private final Timer syncTimer;
     private List<Append> queue = new ArrayList<>();
     private long queuedBytes;
     private @Nullable Segment segment;
     private boolean isSyncing;
 
     /** Blobs are refused when they would leave fewer bytes than {@code reserve} free on the disk. */
-    SegmentWriter(Environment environment, Supplier<Segment> segmentFactory, LongSupplier reserve) {
+    SegmentWriter(Environment environment, Lane lane, Supplier<Segment> segmentFactory, LongSupplier reserve) {
         this.environment = environment;
         this.segmentFactory = segmentFactory;
         this.reserve = reserve;
+        this.syncTimer = environment
+                .getMetrics()
+                .timer("lockstep.log.sync", "lane", lane.name().toLowerCase(Locale.ROOT));
     }
 
     /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
-    CompletableFuture<Void> appendBlob(BlobId blob, byte[] data, BiConsumer<Segment, Location> onDurable) {
+    CompletableFuture<Void> appendBlob(BlobId blob, ByteBuffer data, BiConsumer<Segment, Location> onDurable) {
         long reservedBytes = reserve.getAsLong();
         long freeBytes = environment.getDisk().getFreeBytes();
-        if (freeBytes - queuedBytes - data.length < reservedBytes) {
+        if (freeBytes - queuedBytes - data.remaining() < reservedBytes) {
             return failedFuture(LockstepException.format(
                     ErrorCode.DISK_FULL,
                     "log node address=%s has freeBytes=%d and keeps reservedBytes=%d",
@@ -61,7 +69,7 @@ final class SegmentWriter {
         }
         Append append = new Append(blob, data, onDurable, new CompletableFuture<>());
         queue.add(append);
-        queuedBytes += data.length;
+        queuedBytes += data.remaining();
         commitQueue();
         return append.result();
     }
@@ -86,17 +94,22 @@ final class SegmentWriter {
         List<Location> locations = new ArrayList<>();
         long groupOffset = target.getSizeBytes();
         for (Append append : group) {
-            long offset = target.allocateBytes(BlobFormat.getRecordBytes(append.data().length));
-            locations.add(new Location(append.blob(), offset, append.data().length));
+            long offset =
+                    target.allocateBytes(BlobFormat.getRecordBytes(append.data().remaining()));
+            locations.add(new Location(append.blob(), offset, append.data().remaining()));
         }
         List<ByteBuffer> records = new ArrayList<>();
         group.forEach(append -> BlobFormat.addRecord(append.blob(), append.data(), records));
+        long startNanos = environment.getClock().getNanos();
         Disk disk = environment.getDisk();
         environment.whenComplete(
                 CompletableFuture.allOf(
                         disk.append(target.getName(), groupOffset, records, target.getLane()),
                         disk.sync(target.getName(), target.getLane())),
-                _ -> finishGroup(target, group, locations),
+                _ -> {
+                    syncTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
+                    finishGroup(target, group, locations);
+                },
                 failure -> failGroup(target, group, failure));
     }
 

@@ -79,6 +79,18 @@ class LogNodeTest {
     }
 
     @Test
+    void readsInputWhileItsCacheWrapsAround() {
+        Map<BlobId, byte[]> blobs = new LinkedHashMap<>();
+        for (int index = 0; index < 24; index++) {
+            byte[] data = createData(random.nextInt(4 << 20));
+            blobs.put(waitFor(client.write(data, Lane.LIVE)), data);
+        }
+
+        blobs.forEach((blob, data) -> assertThat(Arrays.mismatch(waitFor(client.read(blob, Lane.LIVE)), data))
+                .isEqualTo(-1));
+    }
+
+    @Test
     void masksOnePausedNode() {
         machines.getFirst().pause();
         long startMillis = simulation.getWallMillis();

@@ -88,6 +88,7 @@ public final class Leadership {
                 heartbeat.logViewVersion() < view.version() ? view : null,
                 state.getUptimeMillis(),
                 directory.getIntervalMillis(),
+                state.getBatchMillis(),
                 replica.getMembers());
     }
 

@@ -31,9 +31,14 @@ public final class SequencerProtocol {
     public record Heartbeat(
             NodeDescriptor descriptor, long incarnation, long logViewVersion, Map<String, String> attributes) {}
 
-    /** Carries the log view only if the node's is outdated. The next heartbeat is due in {@code intervalMillis}. */
+    /** Carries the log view only if the node's is outdated. The next heartbeat is due in {@code intervalMillis}.
+     * Requests may be collected for {@code batchMillis}. */
     public record HeartbeatResponse(
-            @Nullable LogView logView, long uptimeMillis, long intervalMillis, List<Address> members) {}
+            @Nullable LogView logView,
+            long uptimeMillis,
+            long intervalMillis,
+            long batchMillis,
+            List<Address> members) {}
 
     /** One outcome for each entry of a submission. */
     public record SubmissionResponse(List<EntryOutcome> outcomes) {}

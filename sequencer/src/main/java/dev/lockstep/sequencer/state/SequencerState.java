@@ -44,6 +44,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
     private static final int ESTIMATED_ENTRY_BYTES = 100;
 
+    private final BatchInterval batchInterval = new BatchInterval();
     private long firstTimestamp;
     private long latestTimestamp;
     private long uptimeMillis;
@@ -68,6 +69,11 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     public long getUptimeMillis() {
         return uptimeMillis;
+    }
+
+    /** Returns for how long clients should collect requests. This estimate is not part of the replicated state. */
+    public long getBatchMillis() {
+        return batchInterval.getMillis();
     }
 
     public LogView getLogView() {
@@ -212,6 +218,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                 new TimestampRecord(
                         timestamp, latestTimestamp, admission.getAcceptedEntries(), reference, commit.checkpoint()),
                 uptimeMillis);
+        batchInterval.recordTimestamp(
+                timestamp - latestTimestamp, !commit.submissions().isEmpty());
         firstTimestamp = firstTimestamp == 0 ? timestamp : firstTimestamp;
         latestTimestamp = timestamp;
         records.truncateRecords(workerState.replayFloorTimestamp(), admissionFenceMillis);

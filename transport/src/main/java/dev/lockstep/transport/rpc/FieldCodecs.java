@@ -55,6 +55,11 @@ final class FieldCodecs {
             new FunctionCodec<Double>(_ -> Double.BYTES, ByteBuffer::putDouble, ByteBuffer::getDouble),
             byte[].class,
             new FunctionCodec<byte[]>(value -> 4L + value.length, FieldCodecs::writeBytes, FieldCodecs::readBytes),
+            ByteBuffer.class,
+            new FunctionCodec<ByteBuffer>(
+                    value -> 4L + value.remaining(),
+                    (out, value) -> out.putInt(value.remaining()).put(value.duplicate()),
+                    FieldCodecs::readSlice),
             int[].class,
             new FunctionCodec<int[]>(value -> 4L + 4L * value.length, FieldCodecs::writeInts, FieldCodecs::readInts),
             long[].class,
@@ -71,10 +76,10 @@ final class FieldCodecs {
         return switch (type) {
             case Class<?> enumeration when enumeration.isEnum() -> forEnum(enumeration.getEnumConstants());
             case Class<?> record when record.isRecord() -> new RecordFieldCodec(record);
-            case Class<?> sealed when sealed.isSealed() -> forSealedType(sealed);
             case Class<?> simple
             when SIMPLE_CODECS.containsKey(Primitives.wrap(simple)) ->
                 requireNonNull(SIMPLE_CODECS.get(Primitives.wrap(simple)));
+            case Class<?> sealed when sealed.isSealed() -> forSealedType(sealed);
             case ParameterizedType list
             when list.getRawType().equals(List.class) ->
                 forCollection(forType(list.getActualTypeArguments()[0]), ArrayList::new);
@@ -179,6 +184,11 @@ final class FieldCodecs {
         byte[] values = new byte[readLength(in, 1)];
         in.get(values);
         return values;
+    }
+
+    private static ByteBuffer readSlice(ByteBuffer in) {
+        int length = readLength(in, 1);
+        return in.position(in.position() + length).slice(in.position() - length, length);
     }
 
     private static void writeInts(ByteBuffer out, int[] values) {

@@ -39,6 +39,12 @@ public final class Messenger {
     /** A one-way message in its wire format. */
     public record EncodedMessage(Lane lane, byte[] bytes) {}
 
+    /** A request in its wire format, for {@link #call(Address, EncodedRequest, Duration)}. */
+    public record EncodedRequest<R>(RpcType<?, R> type, long requestId, byte[] bytes) {}
+
+    /** {@code destination} is null if the request has only one, which may then answer under another of its names. */
+    private record CallKey(long requestId, @Nullable Address destination) {}
+
     private record Failure(int errorCodeId, String message) {}
 
     private record PendingCall<R>(RecordCodec<R> codec, CompletableFuture<R> result, Cancellable timer) {}
@@ -49,7 +55,7 @@ public final class Messenger {
 
     private final Environment environment;
     private final Map<Integer, Dispatcher> dispatchers = new HashMap<>();
-    private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+    private final Map<CallKey, PendingCall<?>> pendingCalls = new HashMap<>();
 
     /** Starts at a random value, so that a response to an earlier process never matches a request of this one. */
     private long nextRequestId;
@@ -128,14 +134,32 @@ public final class Messenger {
      * LockstepException}, or an {@link RpcTimeoutException}.
      */
     public <Q, R> CompletableFuture<R> call(Address destination, RpcType<Q, R> type, Q request, Duration timeout) {
+        EncodedRequest<R> encoded = encodeRequest(type, request);
+        return startCall(new CallKey(encoded.requestId(), null), destination, encoded, timeout);
+    }
+
+    /** Encodes a large request once for several destinations. */
+    public <Q, R> EncodedRequest<R> encodeRequest(RpcType<Q, R> type, Q request) {
         long requestId = nextRequestId++;
+        return new EncodedRequest<>(
+                type, requestId, encodeMessage(REQUEST, type.id(), requestId, type.requestCodec(), request));
+    }
+
+    /** Calls {@code destination}, which is the address that the node advertises and has no pending {@code request}. */
+    public <R> CompletableFuture<R> call(Address destination, EncodedRequest<R> request, Duration timeout) {
+        return startCall(new CallKey(request.requestId(), destination), destination, request, timeout);
+    }
+
+    private <R> CompletableFuture<R> startCall(
+            CallKey key, Address destination, EncodedRequest<R> request, Duration timeout) {
+        RpcType<?, R> type = request.type();
         CompletableFuture<R> result = new CompletableFuture<>();
         Cancellable timer = environment.getScheduler().schedule(timeout, () -> {
-            pendingCalls.remove(requestId);
+            pendingCalls.remove(key);
             result.completeExceptionally(new RpcTimeoutException(type.id(), destination, timeout));
         });
-        pendingCalls.put(requestId, new PendingCall<>(type.responseCodec(), result, timer));
-        transmit(destination, type.lane(), encodeMessage(REQUEST, type.id(), requestId, type.requestCodec(), request));
+        pendingCalls.put(key, new PendingCall<>(type.responseCodec(), result, timer));
+        transmit(destination, type.lane(), request.bytes());
         return result;
     }
 
@@ -182,9 +206,11 @@ public final class Messenger {
             }
             return;
         }
-        PendingCall<?> call = pendingCalls.get(requestId);
+        CallKey key = new CallKey(requestId, null);
+        key = pendingCalls.containsKey(key) ? key : new CallKey(requestId, source);
+        PendingCall<?> call = pendingCalls.get(key);
         if (call != null && completeCall(call, kind, source, buffer)) {
-            pendingCalls.remove(requestId);
+            pendingCalls.remove(key, call);
             call.timer.cancel();
         }
     }

@@ -11,7 +11,9 @@ import java.util.Objects;
  * stored record needs its own version and checksum. Supported component types: {@code boolean}, {@code int}, {@code
  * long}, {@code double} and their boxes, {@code String}, {@code byte[]}, {@code int[]}, {@code long[]}, enums (by
  * ordinal), {@code List}, {@code Set} and {@code Map} (order is preserved), records, sealed interfaces of records, and
- * any of these marked {@code @Nullable}. Recursive and generic records are not supported. Instances are thread-safe.
+ * any of these marked {@code @Nullable}. Recursive and generic records are not supported. A {@code
+ * ByteBuffer} is written like a {@code byte[]}, and decoded without a copy, as a view of the input. Instances are
+ * thread-safe.
  */
 public final class RecordCodec<T> {
     private final Class<T> type;

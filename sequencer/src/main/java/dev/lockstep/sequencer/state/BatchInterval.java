@@ -1,0 +1,23 @@
+package dev.lockstep.sequencer.state;
+
+/**
+ * For how long clients collect input and strict reads: a third of the recent spacing of the timestamps with input, and
+ * no time on an idle cluster. Both kinds of request wait for a timestamp anyway, so sending them more often would only
+ * cost messages and fsyncs.
+ */
+final class BatchInterval {
+    private static final int BATCHES_PER_TIMESTAMP = 3;
+    private static final long MAX_SPACING_MILLIS = 120;
+    private static final double SMOOTHING_FACTOR = 1.0 / 8;
+
+    private double spacingMillis;
+
+    void recordTimestamp(long elapsedMillis, boolean hasInput) {
+        long sampleMillis = hasInput ? Math.min(elapsedMillis, MAX_SPACING_MILLIS) : 0;
+        spacingMillis += SMOOTHING_FACTOR * (sampleMillis - spacingMillis);
+    }
+
+    long getMillis() {
+        return Math.round(spacingMillis / BATCHES_PER_TIMESTAMP);
+    }
+}
