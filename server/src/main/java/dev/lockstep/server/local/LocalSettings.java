@@ -19,6 +19,9 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     /** With more processes than this for each core, optimizing compilation costs more than it gains. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 3;
 
+    /** Timestamps otherwise follow each other without a gap, and take all cores of a crowded machine at any load. */
+    private static final String CROWDED_TIMESTAMP_INTERVAL = "200ms";
+
     Map<String, String> getNodeOptions(LocalNode node) {
         int workerCount = layout.getNodes(NodeRole.WORKER).size();
         Map<String, String> options = new TreeMap<>();
@@ -41,6 +44,9 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         int threadCount = node.role() == NodeRole.WORKER ? getCoreCount() / 2 / workerCount : getCoreCount() / 8;
         options.put("threads", Integer.toString(Math.clamp(threadCount, 1, MAX_WORKER_THREAD_COUNT)));
         options.put("memory-budget", Long.toString(getMemoryBytes() / 2 / workerCount));
+        if (isCrowded()) {
+            options.put("timestamp-interval", CROWDED_TIMESTAMP_INTERVAL);
+        }
         GatewayPorts ports = node.gatewayPorts();
         if (ports != null) {
             options.put("password-file", directory.getPasswordFile().toString());
@@ -65,8 +71,11 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS && heapMebibytes == maxHeapMebibytes) {
             return options + " -XX:+UseZGC -Xms1g";
         }
-        boolean isCrowded = nodeCount > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());
-        return isCrowded ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+        return isCrowded() ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+    }
+
+    private boolean isCrowded() {
+        return layout.nodes().size() > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());
     }
 
     private static int getCoreCount() {
