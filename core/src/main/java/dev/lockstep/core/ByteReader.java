@@ -40,6 +40,11 @@ public final class ByteReader {
         return position < limit;
     }
 
+    /** Goes back to an earlier {@link #getPosition}. */
+    public void rewind(int earlierPosition) {
+        position = earlierPosition;
+    }
+
     /** Consumes byteCount bytes and returns the offset of the first. */
     public int skip(long byteCount) {
         if (byteCount < 0 || byteCount > limit - position) {

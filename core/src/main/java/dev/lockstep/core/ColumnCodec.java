@@ -18,10 +18,10 @@ import java.util.Arrays;
 public final class ColumnCodec {
     public static final int VARIABLE_SIZE = -1;
 
-    private static final int DICTIONARY = 9;
-    private static final int EXCEPTIONS = 10;
+    static final int DICTIONARY = 9;
+    static final int EXCEPTIONS = 10;
 
-    private static final int TAG_HANDLE = 0;
+    static final int TAG_HANDLE = 0;
     private static final int TAG_NULL_OR_ERROR = 1;
     private static final int TAG_INLINE = 2;
 

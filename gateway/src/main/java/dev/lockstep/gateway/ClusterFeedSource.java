@@ -17,6 +17,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
 import java.util.Set;
@@ -29,8 +30,8 @@ record ClusterFeedSource(
         Environment environment, CatalogCache catalogs, ViewStates viewStates, WorkerClient workers, ScanRouter router)
         implements FeedSource {
     @Override
-    public void setLiveViews(Set<Integer> viewIds) {
-        environment.getScheduler().execute(() -> workers.setViews(viewIds));
+    public void setLiveSelection(long version, ViewSelection selection) {
+        environment.getScheduler().execute(() -> workers.setSelection(version, selection));
     }
 
     @Override
@@ -40,9 +41,9 @@ record ClusterFeedSource(
 
     @Override
     public CompletableFuture<List<CompletedTimestamp>> readHistory(
-            Set<Integer> viewIds, long afterTimestamp, int maxBytes) {
+            ViewSelection selection, long afterTimestamp, int maxBytes) {
         return EventLoopCalls.callOnEventLoop(
-                environment, () -> workers.readHistory(viewIds, afterTimestamp, maxBytes));
+                environment, () -> workers.readHistory(selection, afterTimestamp, maxBytes));
     }
 
     @Override

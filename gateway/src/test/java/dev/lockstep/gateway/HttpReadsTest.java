@@ -150,10 +150,14 @@ class HttpReadsTest {
             assertThat(http.get("/v1/subscribe?views=" + view + "&after=" + timestamp)
                             .getError())
                     .endsWith("cursor_expired");
-            assertThat(http.withHeader("Last-Event-ID", timestamp)
-                            .get("/v1/subscribe?views=" + view)
-                            .getError())
-                    .endsWith("cursor_expired");
+            try (EventStream restarted =
+                            http.withHeader("Last-Event-ID", timestamp).subscribe("views=" + view);
+                    EventStream vouched = http.subscribe("views=" + view + "&resumable=true&after=" + timestamp)) {
+                Event refusal = restarted.readEvent();
+                assertThat(refusal.data().at("/error/code").asText()).isEqualTo("cursor_expired");
+                assertThat(refusal.id()).isEqualTo(snapshot.id());
+                assertThat(vouched.readEvent().data().has("errors")).isTrue();
+            }
 
             execute("DELETE FROM %s WHERE id = 2");
 

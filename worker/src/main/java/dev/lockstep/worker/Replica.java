@@ -88,8 +88,12 @@ final class Replica {
         progress = new ProgressReporter(environment, this::reportProgress);
         driver = new StepDriver(
                 environment, threads, groupIndex * threads.size(), exchange, progress, this::completeStep);
-        history =
-                new FeedHistory(environment.getClock(), blobs, configuration.historyBufferBytes(), this::startNextStep);
+        history = new FeedHistory(
+                environment.getClock(),
+                blobs,
+                context.historyFilter(),
+                configuration.historyBufferBytes(),
+                this::startNextStep);
         publisher = new OutputPublisher(
                 messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
         reads = new ReadService(environment.getClock(), threads, start);

@@ -5,6 +5,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.shard.ShardThread;
 import dev.lockstep.worker.topology.Layout;
@@ -23,6 +24,7 @@ record WorkerContext(
         SequencerClient sequencers,
         CoordinatorClient coordinator,
         ReplicaCaller caller,
+        HistoryFilter historyFilter,
         WorkerConfiguration configuration,
         Deque<Executor> idleExecutors) {
     Environment getEnvironment() {

@@ -12,6 +12,7 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
 import dev.lockstep.worker.exchange.ExchangeStatus;
+import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
 import dev.lockstep.worker.input.RecordMessage;
@@ -58,6 +59,7 @@ public final class WorkerNode {
                 sequencers,
                 new CoordinatorClient(messenger, sequencers),
                 new ReplicaCaller(messenger),
+                new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
                 configuration,
                 new ArrayDeque<>());
         new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
@@ -99,11 +101,7 @@ public final class WorkerNode {
                 RecordMessage.TYPE,
                 RecordMessage::generation,
                 (replica, _, message) -> replica.getRecords().handleRecord(message.record()));
-        registerMessage(
-                Subscription.TYPE,
-                Subscription::generation,
-                (replica, source, subscription) ->
-                        replica.getPublisher().handleSubscription(replica.getLayout(), source, subscription));
+
         registerMessage(
                 OutputMessage.TYPE,
                 OutputMessage::generation,
@@ -113,6 +111,7 @@ public final class WorkerNode {
     private void registerRequestHandlers() {
         messenger.register(ShardRead.LOOKUP, (_, read) -> getReadService(read).lookUp(read));
         messenger.register(ShardRead.SCAN, (_, read) -> getReadService(read).scan(read));
+        messenger.register(Subscription.TYPE, this::handleSubscription);
         messenger.register(HistoryRequest.TYPE, this::readHistory);
         messenger.register(
                 GroupStatistics.TYPE,
@@ -139,12 +138,20 @@ public final class WorkerNode {
                 .getReads();
     }
 
+    /** A worker without a replica for the subscription has no use for its selection. */
+    private CompletableFuture<Boolean> handleSubscription(Address source, Subscription subscription) {
+        Replica replica = replicas.get(subscription.generation());
+        return CompletableFuture.completedFuture(replica == null
+                || replica.getPhase() == Phase.STALE
+                || replica.getPublisher().handleSubscription(replica.getLayout(), source, subscription));
+    }
+
     private CompletableFuture<HistoryPage> readHistory(Address source, HistoryRequest request) {
         Replica replica =
                 getRunningReplica(request.generation(), _ -> request.range().head());
         Layout layout = replica.getLayout();
         CompletableFuture<HistoryPage> localPage =
-                replica.getHistory().read(request.views(), request.afterTimestamp(), request.getShareBytes(1));
+                replica.getHistory().read(request.selection(), request.afterTimestamp(), request.getShareBytes(1));
         return request.gatherPages(
                 context.caller(), layout, request.range().splitTail(layout.getGroupCount()), List.of(localPage));
     }

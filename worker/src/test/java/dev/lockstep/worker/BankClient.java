@@ -30,6 +30,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.client.ScanResult;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -122,7 +123,7 @@ final class BankClient {
     void startTraffic() {
         startTimestamp = published.timestamp();
         cursor = startTimestamp;
-        workers.setViews(Set.of(getViewId("branches")));
+        workers.setSelection(1, ViewSelection.ofViews(Set.of(getViewId("branches"))));
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         List<Increment> openings = new ArrayList<>();
         for (int account = 0; account < ACCOUNT_COUNT; account++) {
@@ -189,13 +190,14 @@ final class BankClient {
     }
 
     private CompletableFuture<List<CompletedTimestamp>> readAllHistory(long after, List<CompletedTimestamp> history) {
-        return workers.readHistory(Set.of(getViewId("branches")), after, 20_000).thenCompose(page -> {
-            history.addAll(page);
-            long last = page.getLast().timestamp();
-            return last >= acknowledged.lastKey()
-                    ? CompletableFuture.completedFuture(history)
-                    : readAllHistory(last, history);
-        });
+        return workers.readHistory(ViewSelection.ofViews(Set.of(getViewId("branches"))), after, 20_000)
+                .thenCompose(page -> {
+                    history.addAll(page);
+                    long last = page.getLast().timestamp();
+                    return last >= acknowledged.lastKey()
+                            ? CompletableFuture.completedFuture(history)
+                            : readAllHistory(last, history);
+                });
     }
 
     private void verifyTimestamps(List<CompletedTimestamp> timestamps) {
@@ -284,12 +286,12 @@ final class BankClient {
         if (startTimestamp == 0 || isReadingHistory || completed.timestamp() <= cursor) {
             return;
         }
-        if (completed.previousTimestamp() == cursor && completed.views().contains(getViewId("branches"))) {
+        if (completed.previousTimestamp() == cursor && completed.selectionVersion() == 1) {
             appendToFeed(List.of(completed));
         } else {
             isReadingHistory = true;
             environment.whenComplete(
-                    workers.readHistory(Set.of(getViewId("branches")), cursor, 1 << 20),
+                    workers.readHistory(ViewSelection.ofViews(Set.of(getViewId("branches"))), cursor, 1 << 20),
                     this::appendToFeed,
                     failure -> {
                         assertThat(LockstepException.from(failure).getCode().isRetryable())

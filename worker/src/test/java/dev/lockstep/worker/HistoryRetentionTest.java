@@ -8,6 +8,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -59,13 +60,15 @@ class HistoryRetentionTest {
     }
 
     private void assertReadable() {
-        List<CompletedTimestamp> page = cluster.waitFor(workers.readHistory(briefView, cursor, 1 << 20));
+        List<CompletedTimestamp> page =
+                cluster.waitFor(workers.readHistory(ViewSelection.ofViews(briefView), cursor, 1 << 20));
         assertThat(page.getFirst().previousTimestamp()).isEqualTo(cursor);
         assertThat(page).anyMatch(completed -> !completed.deltas().isEmpty());
     }
 
     private void assertExpired() {
-        assertThatThrownBy(() -> cluster.waitFor(workers.readHistory(briefView, cursor, 1 << 20)))
+        assertThatThrownBy(
+                        () -> cluster.waitFor(workers.readHistory(ViewSelection.ofViews(briefView), cursor, 1 << 20)))
                 .satisfies(failure ->
                         assertThat(LockstepException.from(failure).getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
     }

@@ -6,7 +6,6 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import java.util.Arrays;
 
 /**
  * The byte format of a view's delta: one or more blocks, so the concatenation of two deltas of a view is a delta.
@@ -20,9 +19,9 @@ import java.util.Arrays;
  * thread owns it.
  */
 public final class DeltaCodec {
-    private static final int UNCHANGED = 0;
+    static final int UNCHANGED = 0;
     private static final int DIFFERENCES = 1;
-    private static final int REPLACEMENTS = 2;
+    static final int REPLACEMENTS = 2;
 
     private final ColumnCodec columnCodec = new ColumnCodec();
     private int[] updateRows = new int[0];
@@ -131,16 +130,27 @@ public final class DeltaCodec {
         for (long[] column : rows.getColumns()) {
             columnCodec.decode(reader, oldWords, 0, count, pool);
             int mode = reader.readByte();
-            if (mode == UNCHANGED) {
-                Arrays.fill(newWords, 0, count, 0);
-            } else {
+            if (mode != UNCHANGED) {
                 columnCodec.decode(reader, newWords, 0, count, pool);
             }
-            for (int index = 0; index < count; index++) {
-                column[offset + 2 * index] = oldWords[index];
-                column[offset + 2 * index + 1] = newWords[index] + (mode == REPLACEMENTS ? 0 : oldWords[index]);
-            }
+            interleaveUpdates(oldWords, newWords, mode, count, column, offset);
         }
+        finishUpdates(rows, count);
+    }
+
+    /** Writes the old and the new word of each update to {@code column}, from {@code offset} on. */
+    static void interleaveUpdates(long[] oldWords, long[] changes, int mode, int count, long[] column, int offset) {
+        long oldMask = mode == REPLACEMENTS ? 0 : -1;
+        long changeMask = mode == UNCHANGED ? 0 : -1;
+        for (int index = 0; index < count; index++) {
+            column[offset + 2 * index] = oldWords[index];
+            column[offset + 2 * index + 1] = (oldWords[index] & oldMask) + (changes[index] & changeMask);
+        }
+    }
+
+    /** Adds the {@code count} updates whose words follow the last row. */
+    static void finishUpdates(Batch rows, int count) {
+        int offset = rows.getRowCount();
         long[] weights = rows.getWeights();
         for (int index = 0; index < count; index++) {
             weights[offset + 2 * index] = -1;

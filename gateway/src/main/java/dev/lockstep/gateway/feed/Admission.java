@@ -124,11 +124,7 @@ final class Admission {
                 long lastGoodTimestamp = subscriber.viewCursors[viewIndex];
                 if (lastGoodTimestamp < subscriber.cursor
                         && withheld.hasSnapshot(view.id(), lastGoodTimestamp, subscriber.cursor)) {
-                    throw LockstepException.format(
-                            ErrorCode.CURSOR_EXPIRED,
-                            "cursor=%d may come from a snapshot that withheld view \"%s\", which was in error; start from a new snapshot",
-                            subscriber.cursor,
-                            view.name());
+                    throw AmbiguousCursorException.createFailure(view, subscriber.cursor);
                 }
             }
         });
@@ -142,7 +138,7 @@ final class Admission {
                         && snapshot.timestamp() - startTimestamp
                                 > definition.historyRetention().toMillis());
         return isInDoubt
-                ? source.readHistory(subscriber.getViewIds(), startTimestamp, 1)
+                ? source.readHistory(Interest.createSelection(subscriber.interests.stream()), startTimestamp, 1)
                 : CompletableFuture.completedFuture(List.of());
     }
 

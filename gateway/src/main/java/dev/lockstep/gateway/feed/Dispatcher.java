@@ -2,21 +2,21 @@ package dev.lockstep.gateway.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.worker.output.CompletedTimestamp;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import dev.lockstep.worker.output.ViewSelection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Dispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
-    private static final int HISTORY_PAGE_BYTES = 8 << 20;
+    private static final int HISTORY_PAGE_BYTES = 16 << 20;
     private static final int MAX_INLINE_TIMESTAMP_COUNT = 3;
     /** A reconnection storm is collected until it pauses, so that it shares one pass over history. */
     private static final long GATHER_QUIET_MILLIS = 150;
@@ -65,7 +65,7 @@ final class Dispatcher {
 
     void publishTimestamp(CompletedTimestamp completed) {
         if (completed.previousTimestamp() > live.getPosition()
-                || !RecentHistory.coversViews(completed, live.getViewIds())) {
+                || completed.selectionVersion() < live.getSelectionVersion()) {
             // The live stream has skipped something, so its subscribers read that from history.
             if (!live.isEmpty()) {
                 idleGroups.add(new CatchUp(List.of(live), List.of(gapExecutor), () -> {}));
@@ -156,6 +156,8 @@ final class Dispatcher {
         private final Runnable finishHandler;
         private final long startPosition;
         private final long startMillis = context.getMonotonicMillis();
+        private final Supplier<ViewSelection> selection = Suppliers.memoize(() -> Interest.createSelection(
+                getSubscribers().stream().flatMap(subscriber -> subscriber.interests.stream())));
         private long historyBytes;
         private @Nullable CompletableFuture<List<CompletedTimestamp>> prefetchedPage;
 
@@ -184,7 +186,7 @@ final class Dispatcher {
                 finishHandler.run();
             } else if (getPosition() < live.getPosition()) {
                 applyMissingTimestamps();
-            } else if (recentHistory.isLive(getViewIds())) {
+            } else if (recentHistory.isLive(getSelectionVersion())) {
                 logCompletion();
                 fanOuts.forEach(live::absorb);
                 finishHandler.run();
@@ -197,10 +199,8 @@ final class Dispatcher {
             return fanOuts.getFirst().getPosition();
         }
 
-        private IntSet getViewIds() {
-            IntSet viewIds = new IntOpenHashSet();
-            fanOuts.forEach(fanOut -> viewIds.addAll(fanOut.getViewIds()));
-            return viewIds;
+        private long getSelectionVersion() {
+            return fanOuts.stream().mapToLong(FanOut::getSelectionVersion).max().orElseThrow();
         }
 
         private List<Subscriber> getSubscribers() {
@@ -221,7 +221,7 @@ final class Dispatcher {
         }
 
         private void applyMissingTimestamps() {
-            List<CompletedTimestamp> recent = recentHistory.findTimestamps(getPosition(), getViewIds());
+            List<CompletedTimestamp> recent = recentHistory.findTimestamps(getPosition(), getSelectionVersion());
             CompletableFuture<List<CompletedTimestamp>> page = prefetchedPage;
             prefetchedPage = null;
             if (recent == null) {
@@ -236,7 +236,7 @@ final class Dispatcher {
         }
 
         private CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp) {
-            return context.source().readHistory(new TreeSet<>(getViewIds()), afterTimestamp, HISTORY_PAGE_BYTES);
+            return context.source().readHistory(selection.get(), afterTimestamp, HISTORY_PAGE_BYTES);
         }
 
         private void handlePage(List<CompletedTimestamp> page) {
@@ -264,7 +264,11 @@ final class Dispatcher {
             }
             for (Subscriber subscriber : getSubscribers()) {
                 context.whenComplete(
-                        context.source().readHistory(subscriber.getViewIds(), subscriber.getStartTimestamp(), 1),
+                        context.source()
+                                .readHistory(
+                                        Interest.createSelection(subscriber.interests.stream()),
+                                        subscriber.getStartTimestamp(),
+                                        1),
                         _ -> addSubscriber(subscriber),
                         subscriber::fail);
             }

@@ -5,7 +5,6 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -56,6 +55,7 @@ final class FanOut {
     private final Consumer<Subscriber> blockedHandler;
     private List<ViewError> errors = List.of();
     private long position;
+    private long selectionVersion;
 
     /** Passes a subscriber whose sink is full to blockedHandler, and forgets it. */
     FanOut(long position, Consumer<Subscriber> blockedHandler) {
@@ -68,8 +68,9 @@ final class FanOut {
         return position;
     }
 
-    IntSet getViewIds() {
-        return buffers.getViewIds();
+    /** Returns the least selection version of a live timestamp that has the rows of all subscribers. */
+    long getSelectionVersion() {
+        return selectionVersion;
     }
 
     boolean isEmpty() {
@@ -146,6 +147,7 @@ final class FanOut {
     }
 
     private void addMember(Member member) {
+        selectionVersion = Math.max(selectionVersion, member.subscriber().selectionVersion);
         cohortsByInterval
                 .computeIfAbsent(member.subscriber().request.minIntervalMillis(), Cohort::new)
                 .members
@@ -158,7 +160,7 @@ final class FanOut {
      */
     private void flushBeforeNewErrors(List<ViewError> nextErrors) {
         for (ViewError error : nextErrors) {
-            if (findError(error.viewId()) == null && getViewIds().contains(error.viewId())) {
+            if (findError(error.viewId()) == null && buffers.getViewIds().contains(error.viewId())) {
                 for (Cohort cohort : cohortsByInterval.values()) {
                     if (cohort.members.stream()
                             .anyMatch(member -> member.subscriber().getViewIds().contains(error.viewId()))) {

@@ -12,12 +12,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -26,8 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * history, so it costs no memory and never delays the others.
  */
 public final class FeedHub implements FeedService {
-    /** How long the deltas of a view keep arriving after its last subscriber has left. */
-    private static final long VIEW_LINGER_MILLIS = 60_000;
 
     /** A gateway this far behind skips live timestamps, which then come from history, instead of queueing them. */
     private static final int MAX_QUEUED_TIMESTAMP_COUNT = 256;
@@ -38,15 +34,13 @@ public final class FeedHub implements FeedService {
     private final Dispatcher dispatcher;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
     private final Map<Subscriber, Runnable> blockedSubscribers = new HashMap<>();
-    private final Set<Integer> liveViewIds = new TreeSet<>();
+    private final LiveSelection selection;
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
     private final Counter blockCounter;
-    private long viewsPrunedMillis;
-    /** The views that had a subscriber at the last pruning. */
-    private Set<Integer> recentViewIds = new HashSet<>();
 
     public FeedHub(Environment environment, FeedSource source) {
         context = new FeedContext(environment, source, environment.createComputeExecutor("feed-live"));
+        selection = new LiveSelection(context);
         snapshotPages = new SnapshotPages(context);
         admissionQueue = new AdmissionQueue(context, snapshotPages, this::startFeed);
         dispatcher = new Dispatcher(context, this::runWhenWritable);
@@ -85,7 +79,7 @@ public final class FeedHub implements FeedService {
                 queuedTimestampCount.decrementAndGet();
                 dispatcher.publishTimestamp(completed);
                 admissionQueue.startGroup();
-                pruneViews();
+                selection.update(subscribers);
             });
         }
     }
@@ -105,13 +99,11 @@ public final class FeedHub implements FeedService {
 
     private void addSubscriber(Subscriber subscriber) {
         subscribers.add(subscriber);
+        selection.addSubscriber(subscriber);
         admissionQueue.addSubscriber(subscriber);
     }
 
     private void startFeed(Subscriber subscriber, List<FeedEvent.ViewError> errors) {
-        if (liveViewIds.addAll(subscriber.getViewIds())) {
-            context.source().setLiveViews(new TreeSet<>(liveViewIds));
-        }
         subscriber.start();
         Runnable dispatch = () -> dispatcher.addSubscriber(subscriber);
         if (subscriber.request.afterTimestamp() == null) {
@@ -137,22 +129,6 @@ public final class FeedHub implements FeedService {
         Runnable continuation = blockedSubscribers.remove(subscriber);
         if (continuation != null) {
             runWhenWritable(subscriber, continuation);
-        }
-    }
-
-    private void pruneViews() {
-        if (context.getMonotonicMillis() - viewsPrunedMillis < VIEW_LINGER_MILLIS) {
-            return;
-        }
-        viewsPrunedMillis = context.getMonotonicMillis();
-        subscribers.removeIf(Subscriber::isClosed);
-        Set<Integer> subscribedIds = new HashSet<>();
-        subscribers.forEach(subscriber -> subscriber.views.forEach(view -> subscribedIds.add(view.id())));
-        Set<Integer> retainedIds = new HashSet<>(subscribedIds);
-        retainedIds.addAll(recentViewIds);
-        recentViewIds = subscribedIds;
-        if (liveViewIds.retainAll(retainedIds)) {
-            context.source().setLiveViews(new TreeSet<>(liveViewIds));
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
 import java.util.Set;
@@ -12,14 +13,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** What feeds read from the cluster. Methods are thread-safe, and their futures complete on any thread. */
 public interface FeedSource {
-    /** Asks for the deltas of these views in later live timestamps. */
-    void setLiveViews(Set<Integer> viewIds);
+    /** Asks for these rows in later live timestamps, each of which says what version it covers. */
+    void setLiveSelection(long version, ViewSelection selection);
 
     /** Returns a strict timestamp with its catalog. */
     CompletableFuture<Snapshot> acquireStrictSnapshot();
 
     /** Returns consecutive timestamps after afterTimestamp, possibly none; fails with CURSOR_EXPIRED. */
-    CompletableFuture<List<CompletedTimestamp>> readHistory(Set<Integer> viewIds, long afterTimestamp, int maxBytes);
+    CompletableFuture<List<CompletedTimestamp>> readHistory(ViewSelection selection, long afterTimestamp, int maxBytes);
 
     /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
     CompletableFuture<ViewState> getViewState(int viewId, long timestamp);

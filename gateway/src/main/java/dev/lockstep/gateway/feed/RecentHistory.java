@@ -1,8 +1,6 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.worker.output.CompletedTimestamp;
-import it.unimi.dsi.fastutil.ints.IntIterator;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -31,29 +29,20 @@ final class RecentHistory {
         }
     }
 
-    /** Returns whether the newest timestamp has the deltas of all these views. */
-    boolean isLive(IntSet viewIds) {
-        return !timestamps.isEmpty() && coversViews(timestamps.getLast(), viewIds);
+    /** Returns whether the newest timestamp covers selectionVersion. */
+    boolean isLive(long selectionVersion) {
+        return !timestamps.isEmpty() && timestamps.getLast().selectionVersion() >= selectionVersion;
     }
 
-    /** Returns all timestamps after afterTimestamp, or null unless they are held with the deltas of these views. */
+    /** Returns all timestamps after afterTimestamp, or null unless they are held and cover selectionVersion. */
     @Nullable
-    List<CompletedTimestamp> findTimestamps(long afterTimestamp, IntSet viewIds) {
+    List<CompletedTimestamp> findTimestamps(long afterTimestamp, long selectionVersion) {
         if (timestamps.isEmpty() || timestamps.getFirst().previousTimestamp() > afterTimestamp) {
             return null;
         }
         List<CompletedTimestamp> found = timestamps.stream()
                 .filter(completed -> completed.timestamp() > afterTimestamp)
                 .toList();
-        return found.stream().allMatch(completed -> coversViews(completed, viewIds)) ? found : null;
-    }
-
-    static boolean coversViews(CompletedTimestamp completed, IntSet viewIds) {
-        for (IntIterator iterator = viewIds.iterator(); iterator.hasNext(); ) {
-            if (!completed.views().contains(iterator.nextInt())) {
-                return false;
-            }
-        }
-        return true;
+        return found.stream().allMatch(completed -> completed.selectionVersion() >= selectionVersion) ? found : null;
     }
 }

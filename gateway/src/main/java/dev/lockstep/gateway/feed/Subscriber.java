@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 final class Subscriber {
     final FeedRequest request;
     final List<FeedView> views;
+    final List<Interest> interests;
     final FeedFormat format;
     final long[] viewCursors;
     /** By view index: the snapshot of a view that has been in error since, in {@link ColumnarFormat}. */
@@ -31,12 +32,16 @@ final class Subscriber {
 
     long cursor;
 
+    /** See {@link LiveSelection}. */
+    long selectionVersion;
+
     private final FeedSink sink;
     private volatile boolean isClosed;
 
     Subscriber(FeedRequest request, FeedSink sink) {
         this.request = request;
         this.views = request.views();
+        this.interests = views.stream().map(Interest::of).toList();
         this.sink = sink;
         this.format = sink.getFormat();
         this.viewCursors = new long[views.size()];

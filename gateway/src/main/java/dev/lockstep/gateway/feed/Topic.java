@@ -38,12 +38,7 @@ final class Topic {
         this.view = view;
         Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
         List<Expression> conjuncts = Expressions.splitConjuncts(filter);
-        // A fallible conjunct needs no special care: where the key is false, AND discards its error.
-        this.key = conjuncts.stream()
-                .map(conjunct -> findKey(conjunct, pool))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        this.key = findKey(conjuncts, pool);
         this.residual = conjuncts.size() > (key == null ? 0 : 1)
                 ? createResidual(filter, view.columns().size())
                 : null;
@@ -81,6 +76,15 @@ final class Topic {
                 pool,
                 Expressions.getReferencedColumns(filter).stream().toArray(),
                 new long[columnCount]);
+    }
+
+    /** A fallible conjunct needs no special care: where the key is false, AND discards its error. */
+    static @Nullable Key findKey(List<Expression> conjuncts, ValuePool pool) {
+        return conjuncts.stream()
+                .map(conjunct -> findKey(conjunct, pool))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private static @Nullable Key findKey(Expression conjunct, ValuePool pool) {

@@ -8,6 +8,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.gateway.connection.ChannelFeedSink;
+import dev.lockstep.gateway.feed.AmbiguousCursorException;
 import dev.lockstep.gateway.json.JsonFeedFormat;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.feed.FeedEvent;
@@ -49,6 +50,11 @@ final class EventStreamSink extends ChannelFeedSink {
         this.quotedNames =
                 views.stream().map(view -> JsonSupport.encodeValue(view.name())).toArray(byte[][]::new);
         this.maxSnapshotRowCount = maxSnapshotRowCount;
+    }
+
+    /** Returns the header, or an empty string. */
+    static String getLastEventId(HttpExchange exchange) {
+        return exchange.request.headers().get("last-event-id", "");
     }
 
     static boolean isResumable(String eventId) {
@@ -109,6 +115,9 @@ final class EventStreamSink extends ChannelFeedSink {
         if (!exchange.isResponseStarted()) {
             if (failure.getCode().isRetryable()) {
                 sendRetry(exchange, failure);
+            } else if (failure.getCause() instanceof AmbiguousCursorException
+                    && !getLastEventId(exchange).isEmpty()) {
+                sendRestart(failure);
             } else {
                 exchange.sendFailure(failure);
             }
@@ -131,6 +140,17 @@ final class EventStreamSink extends ChannelFeedSink {
         channel.writeAndFlush(
                         isResponseComplete || isInEvent ? Unpooled.EMPTY_BUFFER : LastHttpContent.EMPTY_LAST_CONTENT)
                 .addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** Reports the failure with an id that is not a cursor, so that an EventSource reconnects for a new snapshot. */
+    private void sendRestart(LockstepException failure) {
+        String event = "%sid: %s%s\nevent: error\ndata: %s\n\n"
+                .formatted(
+                        RETRY_FIELD,
+                        NOT_RESUMABLE_PREFIX,
+                        getLastEventId(exchange),
+                        new String(JsonSupport.encodeFailure(failure), UTF_8));
+        exchange.sendResponse(HttpResponseStatus.OK, CONTENT_TYPE, event.getBytes(UTF_8));
     }
 
     private void countSnapshotRows(FeedEvent event) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** {@code GET /v1/subscribe}. */
 record SubscribeEndpoint(ConnectionContext context) {
     private static final String FILTER_PREFIX = "filter.";
-    private static final Set<String> PARAMETER_NAMES = Set.of("views", "after", "min_interval_ms", "max_snapshot_rows");
+    private static final Set<String> PARAMETER_NAMES =
+            Set.of("views", "after", "resumable", "min_interval_ms", "max_snapshot_rows");
     private static final long CHECK_INTERVAL_MILLIS = 1000;
     /** A gateway that is cut off from the cluster closes its streams, so that a load balancer can move them. */
     private static final long MAX_STALL_MILLIS = 5000;
@@ -47,8 +48,12 @@ record SubscribeEndpoint(ConnectionContext context) {
                 .map(name -> FeedViews.bindView(
                         catalog, principal.userName(), name, parameters.get(FILTER_PREFIX + name), cursor != null))
                 .toList();
-        FeedRequest request =
-                new FeedRequest(principal.userName(), views, cursor, getInteger(parameters, "min_interval_ms", 0));
+        FeedRequest request = new FeedRequest(
+                principal.userName(),
+                views,
+                cursor,
+                getInteger(parameters, "min_interval_ms", 0),
+                Boolean.parseBoolean(parameters.get("resumable")));
         EventStreamSink sink = new EventStreamSink(
                 exchange,
                 context.queuedFeedBytes(),
@@ -79,7 +84,7 @@ record SubscribeEndpoint(ConnectionContext context) {
     }
 
     private static @Nullable Long getCursor(HttpExchange exchange, Map<String, String> parameters) {
-        String lastEventId = exchange.request.headers().get("last-event-id", "");
+        String lastEventId = EventStreamSink.getLastEventId(exchange);
         if (lastEventId.isEmpty()) {
             return HttpExchange.parseInteger("after", parameters.get("after"));
         }

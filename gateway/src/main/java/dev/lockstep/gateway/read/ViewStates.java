@@ -4,11 +4,11 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -111,13 +111,16 @@ public final class ViewStates {
     }
 
     private CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp, int maxBytes) {
-        return workers.readHistory(Set.of(), afterTimestamp, maxBytes).thenApply(page -> {
-            if (page.isEmpty()) {
-                throw LockstepException.format(
-                        ErrorCode.UNAVAILABLE, "the workers have no history after timestamp=%d yet", afterTimestamp);
-            }
-            return page;
-        });
+        return workers.readHistory(ViewSelection.EMPTY, afterTimestamp, maxBytes)
+                .thenApply(page -> {
+                    if (page.isEmpty()) {
+                        throw LockstepException.format(
+                                ErrorCode.UNAVAILABLE,
+                                "the workers have no history after timestamp=%d yet",
+                                afterTimestamp);
+                    }
+                    return page;
+                });
     }
 
     private static <T> CompletableFuture<T> computeCached(

@@ -26,7 +26,8 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
-import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.output.DeltaSplitter;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +63,8 @@ final class FakeFeedSource implements FeedSource {
     private final RandomGenerator random;
     private final NavigableMap<Long, Step> steps = new TreeMap<>();
     private final Set<Integer> viewsInError = new TreeSet<>();
-    private Set<Integer> liveViewIds = Set.of();
+    private ViewSelection liveSelection = ViewSelection.EMPTY;
+    private long liveVersion;
     private WithheldSnapshots withheldSnapshots = WithheldSnapshots.NONE;
     private Catalog catalog;
     private boolean hasFaults = true;
@@ -84,11 +86,7 @@ final class FakeFeedSource implements FeedSource {
         }
         catalog = builder.build();
         Map<Integer, Map<Row, Long>> contents = VIEW_IDS.stream().collect(Collectors.toMap(id -> id, _ -> Map.of()));
-        steps.put(
-                1000L,
-                new Step(
-                        new CompletedTimestamp(1000, 0, 1, 1, 0, ViewSet.of(VIEW_IDS), List.of(), List.of()),
-                        contents));
+        steps.put(1000L, new Step(new CompletedTimestamp(1000, 0, 1, 1, 0, 0, List.of(), List.of()), contents));
     }
 
     /** Long enough to be a pool handle. */
@@ -160,11 +158,10 @@ final class FakeFeedSource implements FeedSource {
         List<ViewError> errors = viewsInError.stream()
                 .map(id -> new ViewError(id, ErrorCode.DIVISION_BY_ZERO, 1))
                 .toList();
-        CompletedTimestamp output =
-                new CompletedTimestamp(timestamp, steps.lastKey(), 1, 1, 0, ViewSet.of(VIEW_IDS), deltas, errors);
+        CompletedTimestamp output = new CompletedTimestamp(timestamp, steps.lastKey(), 1, 1, 0, 0, deltas, errors);
         steps.put(timestamp, new Step(output, contents));
         if (!hasFaults || random.nextInt(100) != 0) {
-            hub.publishTimestamp(output.selectViews(ViewSet.of(liveViewIds)));
+            hub.publishTimestamp(selectRows(output, liveVersion, liveSelection));
         }
     }
 
@@ -173,8 +170,23 @@ final class FakeFeedSource implements FeedSource {
     }
 
     @Override
-    public void setLiveViews(Set<Integer> viewIds) {
-        environment.getScheduler().schedule(Duration.ofMillis(30), () -> liveViewIds = viewIds);
+    public void setLiveSelection(long version, ViewSelection selection) {
+        environment.getScheduler().schedule(Duration.ofMillis(30), () -> {
+            liveVersion = version;
+            liveSelection = selection;
+        });
+    }
+
+    ViewSelection getLiveSelection() {
+        return liveSelection;
+    }
+
+    private static CompletedTimestamp selectRows(CompletedTimestamp output, long version, ViewSelection selection) {
+        return output.withDeltas(
+                version,
+                new DeltaSplitter(List.of(selection))
+                        .splitDeltas(output.deltas())
+                        .getFirst());
     }
 
     @Override
@@ -184,7 +196,7 @@ final class FakeFeedSource implements FeedSource {
 
     @Override
     public CompletableFuture<List<CompletedTimestamp>> readHistory(
-            Set<Integer> viewIds, long afterTimestamp, int maxBytes) {
+            ViewSelection selection, long afterTimestamp, int maxBytes) {
         historyReadCount++;
         return reply(() -> {
             if (afterTimestamp < oldestRetainedTimestamp) {
@@ -195,7 +207,7 @@ final class FakeFeedSource implements FeedSource {
             }
             return steps.tailMap(afterTimestamp, false).values().stream()
                     .limit(50)
-                    .map(step -> step.output().selectViews(ViewSet.of(viewIds)))
+                    .map(step -> selectRows(step.output(), 0, selection))
                     .toList();
         });
     }

@@ -6,10 +6,12 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.output.ViewSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,6 +28,9 @@ class FeedHubTest {
             "key = 1 AND amount > 1",
             "amount < 2",
             "label = '" + FakeFeedSource.getLabel(1) + "'");
+
+    /** A view that nobody needs whole, so that the set of its keys keeps changing. */
+    private static final int KEYED_VIEW_ID = 3;
 
     private Simulation simulation;
     private FakeFeedSource source;
@@ -71,7 +76,11 @@ class FeedHubTest {
             if ((subscribers.size() < 30 && random.nextInt(3) == 0) || subscribers.isEmpty()) {
                 FeedView[] views = FakeFeedSource.VIEW_IDS.stream()
                         .filter(id -> id == 1 || random.nextBoolean())
-                        .map(id -> bindView(id, FILTERS.get(random.nextInt(FILTERS.size()))))
+                        .map(id -> bindView(
+                                id,
+                                id == KEYED_VIEW_ID
+                                        ? "key = " + random.nextInt(FakeFeedSource.KEY_COUNT)
+                                        : FILTERS.get(random.nextInt(FILTERS.size()))))
                         .toArray(FeedView[]::new);
                 subscribers.add(subscribe(List.of(0L, 0L, 100L, 250L).get(random.nextInt(4)), views));
             }
@@ -119,6 +128,26 @@ class FeedHubTest {
         assertThat(subscribers.getFirst().eventCount - eventCount)
                 .as("history is merged into few events")
                 .isLessThan(20);
+    }
+
+    @Test
+    void asksTheWorkersOnlyForTheKeysOfRecentSubscribers() {
+        startHealthyHub();
+        CheckingSubscriber whole = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        List<CheckingSubscriber> keyed = new ArrayList<>(List.of(subscribe(0, bindView(1, "key = 1"))));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(source.getLiveSelection().keysByView()).isEmpty();
+
+        whole.disconnect();
+        simulation.runFor(Duration.ofSeconds(60));
+        keyed.add(subscribe(100, bindView(1, "key = 4 AND amount > 0")));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(source.getLiveSelection().keysByView()).isEqualTo(Map.of(1, new ViewSelection.Keys(0, new long[] {
+            1, 4
+        })));
+        assertThat(keyed).allMatch(subscriber -> subscriber.cursor > source.getLatestTimestamp() - 200);
     }
 
     @Test

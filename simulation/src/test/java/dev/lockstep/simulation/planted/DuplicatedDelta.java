@@ -21,7 +21,7 @@ final class DuplicatedDelta extends InterceptingEnvironment {
                 output.activeCatalogVersion(),
                 output.backfillProgress(),
                 output.checksum(),
-                output.views(),
+                output.selectionVersion(),
                 deltas,
                 output.errors());
     }

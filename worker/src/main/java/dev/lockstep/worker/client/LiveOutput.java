@@ -6,7 +6,7 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputCollector;
 import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.Subscription;
-import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.Layout;
 import java.util.function.Consumer;
@@ -14,21 +14,26 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's subscription to the serving layout's output, which follows it from one generation to the next. */
 final class LiveOutput {
+    /** Each further tree takes load off the groups that serve the gateways, and costs every worker two more messages. */
+    private static final int TREE_COUNT = 2;
+
     private final Messenger messenger;
+    private final int treeIndex;
     private final CoordinatorClient coordinator;
     private Consumer<CompletedTimestamp> listener = _ -> {};
-    private ViewSet views = ViewSet.EMPTY;
+    private ViewSelection selection = ViewSelection.EMPTY;
     private long version;
     private long publishedTimestamp;
     private @Nullable Connection connection;
 
-    private record Connection(Layout layout, long streamId, GroupRange range, OutputCollector collector) {}
+    private record Connection(Layout layout, OutputCollector collector) {}
 
     LiveOutput(Messenger messenger, CoordinatorClient coordinator) {
         this.messenger = messenger;
+        this.treeIndex = messenger.getEnvironment().getRandom().nextInt(TREE_COUNT);
         this.coordinator = coordinator;
         messenger.register(OutputMessage.TYPE, (source, message) -> {
-            if (connection != null && connection.streamId == message.streamId()) {
+            if (connection != null) {
                 connection.collector.acceptMessage(source, message);
             }
         });
@@ -46,27 +51,24 @@ final class LiveOutput {
         listener = newListener;
     }
 
-    void setViews(ViewSet newViews) {
-        if (!newViews.equals(views)) {
-            views = newViews;
-            version++;
-            renewSubscription();
-        }
+    void setSelection(long newVersion, ViewSelection newSelection) {
+        version = newVersion;
+        selection = newSelection;
+        renewSubscription();
     }
 
-    /** Follows {@code layout}, through the tree that is rooted in {@code range}. */
-    void setLayout(Layout layout, GroupRange range) {
+    void setLayout(Layout layout) {
         if (connection != null && connection.layout.generation() == layout.generation()) {
-            connection = new Connection(layout, connection.streamId, range, connection.collector);
+            connection = new Connection(layout, connection.collector);
         } else {
             OutputCollector collector = new OutputCollector(
                     messenger,
-                    range.split(layout.getGroupCount()),
+                    new GroupRange(treeIndex % layout.getGroupCount(), layout.getGroupCount())
+                            .split(layout.getGroupCount()),
                     false,
                     this::publishTimestamp,
                     () -> coordinator.reportDivergence(layout.generation()));
-            connection = new Connection(
-                    layout, messenger.getEnvironment().getRandom().nextLong(), range, collector);
+            connection = new Connection(layout, collector);
         }
         renewSubscription();
     }
@@ -78,17 +80,7 @@ final class LiveOutput {
 
     private void renewSubscription() {
         if (connection != null) {
-            Layout layout = connection.layout;
-            connection.collector.renewSubscription(
-                    layout,
-                    new Subscription(
-                            layout.generation(),
-                            connection.streamId,
-                            connection.range,
-                            version,
-                            views,
-                            publishedTimestamp,
-                            publishedTimestamp));
+            connection.collector.renewSubscription(connection.layout, version, selection, publishedTimestamp);
         }
     }
 }

@@ -14,7 +14,7 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
 import dev.lockstep.worker.output.CompletedTimestamp;
-import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ShardRead;
 import dev.lockstep.worker.rpc.Futures;
@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -77,9 +76,9 @@ public final class WorkerClient {
         liveOutput.setListener(listener);
     }
 
-    /** Asks for the deltas of {@code viewIds} in later timestamps; each says which views it does include. */
-    public void setViews(Set<Integer> viewIds) {
-        liveOutput.setViews(ViewSet.of(viewIds));
+    /** Asks for these rows in later timestamps, each of which says what {@code version} it covers. Versions must grow. */
+    public void setSelection(long version, ViewSelection selection) {
+        liveOutput.setSelection(version, selection);
     }
 
     /**
@@ -88,14 +87,14 @@ public final class WorkerClient {
      * no deltas before it existed.
      */
     public CompletableFuture<List<CompletedTimestamp>> readHistory(
-            Set<Integer> viewIds, long afterTimestamp, int maxBytes) {
+            ViewSelection selection, long afterTimestamp, int maxBytes) {
         if (afterTimestamp >= liveOutput.getPublishedTimestamp()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        ViewSet views = ViewSet.of(viewIds);
+
         return callWithRetries(layout -> {
             GroupRange range = getRootRange(layout);
-            return new HistoryRequest(layout.generation(), range, views, afterTimestamp, maxBytes)
+            return new HistoryRequest(layout.generation(), range, selection, afterTimestamp, maxBytes)
                     .gatherPages(caller, layout, range.split(layout.getGroupCount()), List.of())
                     .thenApply(HistoryPage::timestamps);
         });
@@ -226,7 +225,7 @@ public final class WorkerClient {
             topology = received;
             Layout serving = received.serving();
             if (serving != null) {
-                liveOutput.setLayout(serving, getRootRange(serving));
+                liveOutput.setLayout(serving);
             }
         }
     }

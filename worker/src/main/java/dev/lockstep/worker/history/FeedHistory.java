@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedHistory {
     private static final long CHUNK_BYTES = 4 << 20;
+    private static final int MAX_PARALLEL_CHUNK_COUNT = 8;
     private static final long RECENT_MILLIS = 60_000;
     private static final long MAX_SERVICE_MILLIS_PER_TIMESTAMP = 1_000;
 
@@ -38,6 +40,7 @@ public final class FeedHistory {
 
     private final Clock clock;
     private final BlobAccess blobs;
+    private final HistoryFilter filter;
     private final long budgetBytes;
     private final Runnable uploadListener;
     private final List<HistoryChunk> chunks = new ArrayList<>();
@@ -56,9 +59,10 @@ public final class FeedHistory {
     private @Nullable UploadWaiter waiter;
 
     /** Keeps about {@code budgetBytes} of unsaved chunks, and runs {@code uploadListener} after each upload. */
-    public FeedHistory(Clock clock, BlobAccess blobs, long budgetBytes, Runnable uploadListener) {
+    public FeedHistory(Clock clock, BlobAccess blobs, HistoryFilter filter, long budgetBytes, Runnable uploadListener) {
         this.clock = clock;
         this.blobs = blobs;
+        this.filter = filter;
         this.budgetBytes = budgetBytes;
         this.uploadListener = uploadListener;
         this.lastAppendMillis = clock.getMonotonicMillis();
@@ -137,14 +141,17 @@ public final class FeedHistory {
         uploadNextSection();
     }
 
-    /** Reads about {@code maxBytes} after {@code cursor}. Throws UNAVAILABLE if this replica has nothing after it. */
-    public CompletableFuture<HistoryPage> read(ViewSet views, long cursor, long maxBytes) {
+    /** Reads up to about {@code maxBytes} after {@code cursor}. Throws UNAVAILABLE if this replica has nothing after it. */
+    public CompletableFuture<HistoryPage> read(ViewSelection selection, long cursor, long maxBytes) {
         if (cursor >= completedTimestamp) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE, "cursor=%d is not below completedTimestamp=%d", cursor, completedTimestamp);
         }
-        checkRetention(views, cursor);
-        return extendPage(new HistoryPage(cursor, List.of()), views, maxBytes);
+        checkRetention(selection.views(), cursor);
+        if (cursor < startTimestamp) {
+            throw createExpiredError(cursor);
+        }
+        return readChunks(selection, cursor, maxBytes);
     }
 
     static LockstepException createExpiredError(long cursor) {
@@ -174,22 +181,38 @@ public final class FeedHistory {
         }
     }
 
-    private CompletableFuture<HistoryPage> extendPage(HistoryPage page, ViewSet views, long maxBytes) {
-        long cursor = page.throughTimestamp();
-        if (cursor >= completedTimestamp || (!page.timestamps().isEmpty() && page.getSizeBytes() >= maxBytes)) {
-            return CompletableFuture.completedFuture(page.truncate(maxBytes));
+    /** Reads, in parallel, as many consecutive chunks as {@code maxBytes} would hold without a selection. */
+    private CompletableFuture<HistoryPage> readChunks(ViewSelection selection, long cursor, long maxBytes) {
+        int chunkCount = Math.clamp(maxBytes / CHUNK_BYTES, 1, MAX_PARALLEL_CHUNK_COUNT);
+        List<CompletableFuture<HistoryPage>> reads = new ArrayList<>();
+        List<Long> ends = new ArrayList<>();
+        for (long start = cursor; start < completedTimestamp && reads.size() < chunkCount; start = ends.getLast()) {
+            List<HistoryChunk> found = findChunksAfter(start);
+            reads.add(
+                    found.isEmpty()
+                            ? readOpenChunk(selection, start, maxBytes)
+                            : readSealedChunks(found, selection, start, maxBytes));
+            ends.add(found.stream()
+                    .mapToLong(HistoryChunk::throughTimestamp)
+                    .min()
+                    .orElse(completedTimestamp));
         }
-        if (cursor < startTimestamp) {
-            throw createExpiredError(cursor);
-        }
-        List<CompletableFuture<HistoryPage>> reads = findChunksAfter(cursor).stream()
-                .map(chunk -> chunk.read(blobs, views, cursor))
-                .toList();
-        if (reads.isEmpty()) {
-            return extendPage(page.append(readOpenChunk(views, cursor)), views, maxBytes);
-        }
-        return Futures.collectAll(reads)
-                .thenCompose(pages -> extendPage(page.append(HistoryPage.merge(pages)), views, maxBytes));
+        return Futures.collectAll(reads).thenApply(pages -> {
+            HistoryPage joined = pages.getFirst();
+            for (int index = 1; index < pages.size() && joined.throughTimestamp() == ends.get(index - 1); index++) {
+                joined = joined.append(pages.get(index));
+            }
+            return joined.truncate(maxBytes);
+        });
+    }
+
+    private CompletableFuture<HistoryPage> readSealedChunks(
+            List<HistoryChunk> found, ViewSelection selection, long cursor, long maxBytes) {
+        return Futures.collectAll(found.stream()
+                        .map(chunk -> chunk.fetch(blobs, selection.views(), cursor)
+                                .thenCompose(decoder -> filter.selectRows(decoder, selection, maxBytes)))
+                        .toList())
+                .thenApply(HistoryPage::merge);
     }
 
     /** Returns the first chunk that ends after {@code cursor}, and those of other shards that overlap it. */
@@ -206,13 +229,13 @@ public final class FeedHistory {
         return found;
     }
 
-    private HistoryPage readOpenChunk(ViewSet views, long cursor) {
-        return new HistoryPage(
+    private CompletableFuture<HistoryPage> readOpenChunk(ViewSelection selection, long cursor, long maxBytes) {
+        HistoryPage page = new HistoryPage(
                 completedTimestamp,
                 openTimestamps.stream()
                         .filter(entry -> entry.timestamp() > cursor)
-                        .map(entry -> entry.selectViews(views))
                         .toList());
+        return filter.selectRows(() -> page, selection, maxBytes);
     }
 
     private HistoryManifest describeChunks(long timestamp, long checkpointServiceMillis) {

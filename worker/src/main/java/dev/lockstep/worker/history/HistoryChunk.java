@@ -13,9 +13,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * A sealed run of timestamps; see {@link HistoryManifest.Chunk}.
@@ -31,6 +34,8 @@ record HistoryChunk(
         List<HistorySection> sections) {
     /** Blocks with no more than this between them are fetched by one read. */
     private static final int MAX_READ_GAP_BYTES = 128 << 10;
+
+    private record FetchedSection(Header header, Map<Integer, ByteReader> blocksByView) {}
 
     static HistoryChunk seal(
             List<CompletedTimestamp> timestamps, long durationMillis, long endServiceMillis, RetentionPolicy policy) {
@@ -97,8 +102,11 @@ record HistoryChunk(
         return serviceMillis - endServiceMillis + Math.max(0, durationMillis - Math.max(0, cursor - afterTimestamp));
     }
 
-    /** Reads the timestamps after {@code cursor}, or throws CURSOR_EXPIRED if a view's section is gone. */
-    CompletableFuture<HistoryPage> read(BlobAccess access, ViewSet views, long cursor) {
+    /**
+     * Fetches the bytes of {@code views}, and returns a decoder of the timestamps after {@code cursor} that any thread may
+     * run once. Throws CURSOR_EXPIRED if a view's section is gone.
+     */
+    CompletableFuture<Supplier<HistoryPage>> fetch(BlobAccess access, ViewSet views, long cursor) {
         Set<HistorySection> needed = new LinkedHashSet<>();
         Arrays.stream(views.ids()).filter(id -> id < viewIdLimit).forEach(id -> needed.add(getSection(id)));
         if (needed.isEmpty()) {
@@ -107,12 +115,11 @@ record HistoryChunk(
         if (needed.stream().anyMatch(HistorySection::isExpired)) {
             throw FeedHistory.createExpiredError(cursor);
         }
-        List<CompletableFuture<List<CompletedTimestamp>>> reads = needed.stream()
+        List<CompletableFuture<FetchedSection>> reads = needed.stream()
                 .map(section -> section.readHeader(access)
-                        .thenCompose(
-                                reader -> readBlocks(access, section, SectionCodec.decodeHeader(reader, views), views)))
+                        .thenCompose(reader -> fetchBlocks(access, section, SectionCodec.decodeHeader(reader), views)))
                 .toList();
-        return Futures.collectAll(reads).thenApply(results -> joinSections(results, cursor));
+        return Futures.collectAll(reads).thenApply(fetched -> () -> decodeSections(fetched, cursor));
     }
 
     private HistorySection getSection(int viewId) {
@@ -124,21 +131,21 @@ record HistoryChunk(
         return sections.getLast();
     }
 
-    /** Every section repeats the errors, so only deltas are taken from those after the first. */
-    private HistoryPage joinSections(List<List<CompletedTimestamp>> results, long cursor) {
-        List<CompletedTimestamp> timestamps = results.getFirst();
-        for (List<CompletedTimestamp> other : results.subList(1, results.size())) {
-            for (int index = 0; index < other.size(); index++) {
-                timestamps.get(index).deltas().addAll(other.get(index).deltas());
-            }
+    /** Every section repeats the timestamps and their errors, so only deltas are taken from those after the first. */
+    private HistoryPage decodeSections(List<FetchedSection> fetched, long cursor) {
+        List<CompletedTimestamp> timestamps = fetched.getFirst().header.timestamps();
+        int startIndex = (int)
+                timestamps.stream().filter(entry -> entry.timestamp() <= cursor).count();
+        for (FetchedSection section : fetched) {
+            section.blocksByView.forEach(
+                    (viewId, block) -> SectionCodec.decodeBlock(viewId, block, timestamps, startIndex));
         }
-        return new HistoryPage(
-                throughTimestamp,
-                timestamps.stream().filter(entry -> entry.timestamp() > cursor).toList());
+        return new HistoryPage(throughTimestamp, timestamps.subList(startIndex, timestamps.size()));
     }
 
-    private static CompletableFuture<List<CompletedTimestamp>> readBlocks(
+    private static CompletableFuture<FetchedSection> fetchBlocks(
             BlobAccess access, HistorySection section, Header header, ViewSet views) {
+        Map<Integer, ByteReader> blocksByView = new TreeMap<>();
         List<CompletableFuture<Void>> reads = new ArrayList<>();
         for (List<Block> run : findRuns(header.blocks(), views)) {
             int start = run.getFirst().offset();
@@ -146,12 +153,11 @@ record HistoryChunk(
             reads.add(section.readRange(access, start, length).thenAccept(reader -> {
                 for (Block block : run) {
                     int offset = reader.getPosition() + block.offset() - start;
-                    SectionCodec.decodeBlock(
-                            new ByteReader(reader.getArray(), offset, block.length()), header.timestamps());
+                    blocksByView.put(block.viewId(), new ByteReader(reader.getArray(), offset, block.length()));
                 }
             }));
         }
-        return Futures.collectAll(reads).thenApply(_ -> header.timestamps());
+        return Futures.collectAll(reads).thenApply(_ -> new FetchedSection(header, blocksByView));
     }
 
     private static List<List<Block>> findRuns(List<Block> blocks, ViewSet views) {

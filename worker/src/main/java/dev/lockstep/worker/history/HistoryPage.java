@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 public record HistoryPage(long throughTimestamp, List<CompletedTimestamp> timestamps) {
     /** Merges pages of disjoint shards from one cursor, as far as all of them reach. */
     public static HistoryPage merge(List<HistoryPage> pages) {
+        if (pages.size() == 1) {
+            return pages.getFirst();
+        }
         long throughTimestamp =
                 pages.stream().mapToLong(HistoryPage::throughTimestamp).min().orElseThrow();
         Map<Long, List<CompletedTimestamp>> partsByTimestamp = new TreeMap<>();

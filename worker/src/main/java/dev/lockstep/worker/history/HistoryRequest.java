@@ -2,7 +2,7 @@ package dev.lockstep.worker.history;
 
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.RpcType;
-import dev.lockstep.worker.output.ViewSet;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.topology.GroupRange;
@@ -13,7 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the head of {@code range} for about {@code maxBytes} of history, and for at least one timestamp. */
-public record HistoryRequest(long generation, GroupRange range, ViewSet views, long afterTimestamp, long maxBytes) {
+public record HistoryRequest(
+        long generation, GroupRange range, ViewSelection selection, long afterTimestamp, long maxBytes) {
     public static final RpcType<HistoryRequest, HistoryPage> TYPE =
             RpcType.of(330, Lane.BULK, HistoryRequest.class, HistoryPage.class);
 
@@ -31,7 +32,7 @@ public record HistoryRequest(long generation, GroupRange range, ViewSet views, l
         List<CompletableFuture<HistoryPage>> pages = new ArrayList<>(localPages);
         for (GroupRange part : parts) {
             HistoryRequest request =
-                    new HistoryRequest(generation, part, views, afterTimestamp, getShareBytes(part.count()));
+                    new HistoryRequest(generation, part, selection, afterTimestamp, getShareBytes(part.count()));
             pages.add(caller.call(layout.getReplicas(part.head()), TYPE, request, HEDGE_DELAY));
         }
         return Futures.collectAll(pages)

@@ -5,9 +5,9 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.worker.output.CompletedTimestamp;
-import dev.lockstep.worker.output.ViewSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,11 +21,11 @@ import java.util.function.IntPredicate;
  * header: format version
  *         | count | (timestamp, distance to the previous, active catalog version, errors) ...
  *         | count | (view id, block length) ...
- * blocks: for each view in the header's order: (index of the timestamp, delta) ...
+ * blocks: for each view in the header's order: (index of the timestamp, row count, length, rows of all shards) ...
  * </pre>
  */
 final class SectionCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     /** A whole section, which starts with a header of {@code headerBytes}. */
     record EncodedSection(byte[] bytes, int headerBytes) {}
@@ -36,42 +36,71 @@ final class SectionCodec {
     /** The timestamps, each with an empty and mutable list of deltas, and the blocks. */
     record Header(List<CompletedTimestamp> timestamps, List<Block> blocks) {}
 
-    private record IndexedDelta(int timestampIndex, ViewDelta delta) {}
+    /** One view's deltas of one timestamp, whose concatenation is a delta. */
+    private static final class Entry {
+        private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+        final int timestampIndex;
+        private final List<byte[]> deltas = new ArrayList<>();
+        private int rowCount;
+        private int length;
+
+        Entry(int timestampIndex) {
+            this.timestampIndex = timestampIndex;
+        }
+
+        void addDelta(ViewDelta delta) {
+            deltas.add(delta.bytes());
+            rowCount += delta.rowCount();
+            length = Math.addExact(length, delta.bytes().length);
+        }
+
+        int getSizeBytes() {
+            return HEADER_BYTES + length;
+        }
+
+        void writeTo(ByteBuffer section) {
+            section.putInt(timestampIndex).putInt(rowCount).putInt(length);
+            deltas.forEach(section::put);
+        }
+    }
 
     private SectionCodec() {}
 
     static EncodedSection encode(List<CompletedTimestamp> timestamps, IntPredicate viewFilter) {
-        Map<Integer, List<IndexedDelta>> deltasByView = new TreeMap<>();
-        long capacityBytes = 0;
+        Map<Integer, List<Entry>> entriesByView = new TreeMap<>();
+
         for (int index = 0; index < timestamps.size(); index++) {
             for (ViewDelta delta : timestamps.get(index).deltas()) {
                 if (viewFilter.test(delta.viewId())) {
-                    deltasByView
-                            .computeIfAbsent(delta.viewId(), _ -> new ArrayList<>())
-                            .add(new IndexedDelta(index, delta));
-                    capacityBytes += delta.bytes().length + 32;
+                    List<Entry> entries = entriesByView.computeIfAbsent(delta.viewId(), _ -> new ArrayList<>());
+                    if (entries.isEmpty() || entries.getLast().timestampIndex != index) {
+                        entries.add(new Entry(index));
+                    }
+                    entries.getLast().addDelta(delta);
                 }
             }
         }
         ByteWriter header =
                 new ByteWriter().writeVarint(FORMAT_VERSION).writeList(timestamps, SectionCodec::writeTimestamp);
-        ByteWriter blocks = new ByteWriter(Math.toIntExact(capacityBytes));
-        header.writeVarint(deltasByView.size());
-        deltasByView.forEach((viewId, deltas) -> {
-            int offset = blocks.getSize();
-            deltas.forEach(entry -> entry.delta.writeTo(blocks.writeVarint(entry.timestampIndex)));
-            header.writeVarint(viewId).writeVarint(blocks.getSize() - offset);
-        });
-        byte[] bytes = Arrays.copyOf(header.getArray(), header.getSize() + blocks.getSize());
-        System.arraycopy(blocks.getArray(), 0, bytes, header.getSize(), blocks.getSize());
-        return new EncodedSection(bytes, header.getSize());
+        header.writeVarint(entriesByView.size());
+        int blocksBytes = 0;
+        for (Map.Entry<Integer, List<Entry>> view : entriesByView.entrySet()) {
+            int blockBytes =
+                    view.getValue().stream().mapToInt(Entry::getSizeBytes).sum();
+            header.writeVarint(view.getKey()).writeVarint(blockBytes);
+            blocksBytes = Math.addExact(blocksBytes, blockBytes);
+        }
+        ByteBuffer section = ByteBuffer.allocate(header.getSize() + blocksBytes).order(ByteOrder.LITTLE_ENDIAN);
+        section.put(header.getArray(), 0, header.getSize());
+        entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section)));
+        return new EncodedSection(section.array(), header.getSize());
     }
 
-    /** Decodes a header; its timestamps claim to include {@code views}. */
-    static Header decodeHeader(ByteReader reader, ViewSet views) {
+    static Header decodeHeader(ByteReader reader) {
         int offset = reader.getRemaining();
         reader.checkVersion("history section", FORMAT_VERSION);
-        List<CompletedTimestamp> timestamps = reader.readList(input -> readTimestamp(input, views));
+        List<CompletedTimestamp> timestamps = reader.readList(SectionCodec::readTimestamp);
         List<Block> blocks = new ArrayList<>();
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
             blocks.add(new Block(reader.readVarintAsInt(), offset, reader.readVarintAsInt()));
@@ -80,10 +109,17 @@ final class SectionCodec {
         return new Header(timestamps, blocks);
     }
 
-    /** Adds a block's deltas to the timestamps of a header from the same chunk. */
-    static void decodeBlock(ByteReader reader, List<CompletedTimestamp> timestamps) {
+    /** Adds a block's deltas, without checksums, to the timestamps from {@code startIndex} on of its chunk's header. */
+    static void decodeBlock(int viewId, ByteReader reader, List<CompletedTimestamp> timestamps, int startIndex) {
         while (reader.hasRemaining()) {
-            timestamps.get(reader.readVarintAsInt()).deltas().add(ViewDelta.readFrom(reader));
+            int timestampIndex = reader.readInt();
+            int rowCount = reader.readInt();
+            int length = reader.readInt();
+            if (timestampIndex < startIndex) {
+                reader.skip(length);
+            } else {
+                timestamps.get(timestampIndex).deltas().add(new ViewDelta(viewId, rowCount, 0, reader.readRaw(length)));
+            }
         }
     }
 
@@ -94,12 +130,11 @@ final class SectionCodec {
                 .writeList(entry.errors(), ViewError::writeTo);
     }
 
-    private static CompletedTimestamp readTimestamp(ByteReader reader, ViewSet views) {
+    private static CompletedTimestamp readTimestamp(ByteReader reader) {
         long timestamp = reader.readVarint();
         long previousTimestamp = timestamp - reader.readVarint();
         long catalogVersion = reader.readVarint();
         List<ViewError> errors = reader.readList(ViewError::readFrom);
-        return new CompletedTimestamp(
-                timestamp, previousTimestamp, catalogVersion, 1, 0, views, new ArrayList<>(), errors);
+        return new CompletedTimestamp(timestamp, previousTimestamp, catalogVersion, 1, 0, 0, new ArrayList<>(), errors);
     }
 }

@@ -14,9 +14,10 @@ import java.util.List;
  * @param previousTimestamp the timestamp that precedes this one in the log, or 0
  * @param backfillProgress the smallest fraction of a running backfill that any shard has done, or 1
  * @param checksum the sum of the shards' checksums, which cover all views; 0 in history
- * @param views the views whose deltas are included
- * @param deltas for each changed view in {@code views}, one entry for each shard on which it changed
- * @param errors the errors of all views, not only those of {@code views}
+ * @param selectionVersion in live output, the deltas include each row that every {@link ViewSelection} of the receiver
+ *     has named from this version on; 0 in history
+ * @param deltas the selected rows, in any number of entries for each view
+ * @param errors the errors of all views, selected or not
  */
 public record CompletedTimestamp(
         long timestamp,
@@ -24,13 +25,13 @@ public record CompletedTimestamp(
         long activeCatalogVersion,
         double backfillProgress,
         long checksum,
-        ViewSet views,
+        long selectionVersion,
         List<ViewDelta> deltas,
         List<ViewError> errors) {
-    /** Merges the outputs of disjoint sets of shards at one timestamp, for the views that all of them include. */
+    /** Merges the outputs of disjoint sets of shards at one timestamp. */
     public static CompletedTimestamp merge(List<CompletedTimestamp> parts) {
         CompletedTimestamp first = parts.getFirst();
-        ViewSet views = first.views;
+        long selectionVersion = Long.MAX_VALUE;
         double backfillProgress = 1;
         long checksum = 0;
         List<ViewDelta> deltas = new ArrayList<>();
@@ -43,25 +44,24 @@ public record CompletedTimestamp(
                     first.activeCatalogVersion,
                     part.timestamp,
                     part.activeCatalogVersion);
-            views = views.intersect(part.views);
+            selectionVersion = Math.min(selectionVersion, part.selectionVersion);
             backfillProgress = Math.min(backfillProgress, part.backfillProgress);
             checksum += part.checksum;
             deltas.addAll(part.deltas);
             errors.addAll(part.errors);
         }
         return new CompletedTimestamp(
-                        first.timestamp,
-                        first.previousTimestamp,
-                        first.activeCatalogVersion,
-                        backfillProgress,
-                        checksum,
-                        views,
-                        deltas,
-                        ViewError.combine(errors))
-                .selectViews(views);
+                first.timestamp,
+                first.previousTimestamp,
+                first.activeCatalogVersion,
+                backfillProgress,
+                checksum,
+                selectionVersion,
+                deltas,
+                ViewError.combine(errors));
     }
 
-    /** Returns the deltas of all views on local shards; {@link #selectViews} narrows them and sets {@code views}. */
+    /** Returns the deltas of all views on local shards, which satisfy any selection. */
     public static CompletedTimestamp fromShards(long previousTimestamp, List<StepOutput> outputs) {
         StepOutput first = outputs.getFirst();
         return new CompletedTimestamp(
@@ -70,25 +70,22 @@ public record CompletedTimestamp(
                 first.activeCatalogVersion(),
                 outputs.stream().mapToDouble(StepOutput::backfillProgress).min().orElseThrow(),
                 outputs.stream().mapToLong(StepOutput::getChecksum).sum(),
-                ViewSet.EMPTY,
+                Long.MAX_VALUE,
                 outputs.stream().flatMap(output -> output.deltas().stream()).toList(),
                 ViewError.combine(outputs.stream()
                         .flatMap(output -> output.errors().stream())
                         .toList()));
     }
 
-    /** Keeps the deltas of {@code selectedViews}, all of which this output must include. */
-    public CompletedTimestamp selectViews(ViewSet selectedViews) {
-        List<ViewDelta> selected = new ArrayList<>(deltas);
-        selected.removeIf(delta -> !selectedViews.contains(delta.viewId()));
+    public CompletedTimestamp withDeltas(long newSelectionVersion, List<ViewDelta> newDeltas) {
         return new CompletedTimestamp(
                 timestamp,
                 previousTimestamp,
                 activeCatalogVersion,
                 backfillProgress,
                 checksum,
-                selectedViews,
-                selected,
+                newSelectionVersion,
+                newDeltas,
                 errors);
     }
 

@@ -1,16 +1,20 @@
 package dev.lockstep.worker.output;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.GroupTree;
 import dev.lockstep.worker.topology.Layout;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * Assembles the outputs of several group ranges into complete timestamps, on a gateway or on a relay.
  *
  * <p>The first copy from each range is used, and the checksum of each later copy is compared with it. Timestamps are
- * emitted in increasing order. Nothing is resent: a timestamp that is still incomplete when a later one completes is
+ * emitted in increasing order. Their selection versions never decrease. Nothing is resent: a
+ * timestamp that is still incomplete when a later one completes is
  * skipped, and the gateway reads it from the history. After a checksum mismatch nothing more is emitted.
  *
  * <p>Where outputs are relayed, only one replica of each range sends large deltas, and the others send digests. The role
@@ -31,6 +36,8 @@ public final class OutputCollector {
     private static final Duration SENDER_SWITCH_DELAY = Duration.ofMillis(25);
 
     private final Messenger messenger;
+    private final long streamId;
+    private final Counter divergenceCounter;
     private final List<GroupRange> remoteRanges;
     private final int partCount;
     private final Consumer<CompletedTimestamp> receiver;
@@ -38,7 +45,10 @@ public final class OutputCollector {
     private final TreeMap<Long, Map<Integer, CompletedTimestamp>> incompleteParts = new TreeMap<>();
     private final TreeMap<Long, Map<Integer, Long>> checksums = new TreeMap<>();
     private final Map<Integer, Address> deltaSendersByHead = new HashMap<>();
-    private Consumer<GroupRange> rangeSubscriber = _ -> {};
+    private @Nullable Layout layout;
+    private ViewSelection selection = ViewSelection.EMPTY;
+    private long selectionVersion;
+    private long emittedVersion;
     private long emittedTimestamp;
     private boolean hasDiverged;
 
@@ -54,26 +64,31 @@ public final class OutputCollector {
             Consumer<CompletedTimestamp> receiver,
             Runnable divergenceListener) {
         this.messenger = messenger;
+        this.streamId = messenger.getEnvironment().getRandom().nextLong();
+        this.divergenceCounter = messenger.getEnvironment().getMetrics().counter("lockstep.worker.divergences");
         this.remoteRanges = remoteRanges;
         this.partCount = remoteRanges.size() + (hasLocalPart ? 1 : 0);
         this.receiver = receiver;
         this.divergenceListener = divergenceListener;
     }
 
-    /** Sends {@code subscription} to every replica of each remote range's head. */
-    public void renewSubscription(Layout layout, Subscription subscription) {
-        emittedTimestamp = Math.max(emittedTimestamp, subscription.afterTimestamp());
-        rangeSubscriber = range -> subscribeToRange(layout, subscription, range);
-        remoteRanges.forEach(rangeSubscriber);
+    /** Subscribes, at every replica of each remote range's head, to the output after {@code afterTimestamp}. */
+    public void renewSubscription(Layout newLayout, long version, ViewSelection newSelection, long afterTimestamp) {
+        boolean isChanged = layout == null || version != selectionVersion;
+        layout = newLayout;
+        selection = newSelection;
+        selectionVersion = version;
+        emittedTimestamp = Math.max(emittedTimestamp, afterTimestamp);
+        remoteRanges.forEach(range -> subscribeToRange(range, isChanged));
         if (hasDiverged) {
             divergenceListener.run();
         }
     }
 
-    /** Ignores a part of another range, which a worker that has moved to this group still gets from its former children. */
+    /** Ignores a message of another stream. */
     public void acceptMessage(Address source, OutputMessage message) {
         for (GroupRange range : remoteRanges) {
-            if (range.head() != message.headGroup()) {
+            if (message.streamId() != streamId || range.head() != message.headGroup()) {
                 continue;
             }
             if (message.isDigest()) {
@@ -84,17 +99,34 @@ public final class OutputCollector {
         }
     }
 
-    private void subscribeToRange(Layout layout, Subscription subscription, GroupRange range) {
-        List<Address> replicas = layout.getReplicas(range.head());
+    private void subscribeToRange(GroupRange range, boolean sendsSelection) {
+        Layout current = requireNonNull(layout);
+        List<Address> replicas = current.getReplicas(range.head());
         Address deltaSender = deltaSendersByHead.compute(
                 range.head(),
-                (_, current) -> current != null && replicas.contains(current)
-                        ? current
+                (_, sender) -> sender != null && replicas.contains(sender)
+                        ? sender
                         : replicas.get(messenger.getEnvironment().getRandom().nextInt(replicas.size())));
         for (Address replica : replicas) {
-            boolean sendsDeltas = layout.getGroupCount() <= GroupTree.FAN_OUT || replica.equals(deltaSender);
-            messenger.send(
-                    replica, Subscription.TYPE, subscription.withRange(range, sendsDeltas ? emittedTimestamp : null));
+            boolean wantsDeltas = current.getGroupCount() <= GroupTree.FAN_OUT || replica.equals(deltaSender);
+            Subscription subscription = new Subscription(
+                    current.generation(),
+                    streamId,
+                    range,
+                    selectionVersion,
+                    sendsSelection ? selection : null,
+                    emittedTimestamp,
+                    wantsDeltas);
+            messenger
+                    .getEnvironment()
+                    .whenComplete(
+                            messenger.call(replica, Subscription.TYPE, subscription, Subscription.RENEWAL_INTERVAL),
+                            isKnown -> {
+                                if (!isKnown) {
+                                    subscribeToRange(range, true);
+                                }
+                            },
+                            _ -> {});
         }
     }
 
@@ -104,7 +136,7 @@ public final class OutputCollector {
             messenger.getEnvironment().getScheduler().schedule(SENDER_SWITCH_DELAY, () -> {
                 if (isMissing(range, digest.timestamp())) {
                     deltaSendersByHead.put(range.head(), source);
-                    rangeSubscriber.accept(range);
+                    subscribeToRange(range, false);
                 }
             });
         }
@@ -117,7 +149,7 @@ public final class OutputCollector {
 
     void acceptPart(int headGroup, CompletedTimestamp part) {
         compareChecksum(headGroup, part);
-        if (hasDiverged || part.timestamp() <= emittedTimestamp) {
+        if (hasDiverged || part.timestamp() <= emittedTimestamp || part.selectionVersion() < emittedVersion) {
             return;
         }
         Map<Integer, CompletedTimestamp> parts =
@@ -126,7 +158,9 @@ public final class OutputCollector {
         if (parts.size() == partCount) {
             emittedTimestamp = part.timestamp();
             incompleteParts.headMap(emittedTimestamp, true).clear();
-            receiver.accept(partCount == 1 ? part : CompletedTimestamp.merge(List.copyOf(parts.values())));
+            CompletedTimestamp merged = partCount == 1 ? part : CompletedTimestamp.merge(List.copyOf(parts.values()));
+            emittedVersion = Math.max(emittedVersion, merged.selectionVersion());
+            receiver.accept(merged);
         } else if (incompleteParts.size() > MAX_INCOMPLETE_COUNT) {
             incompleteParts.pollFirstEntry();
         }
@@ -147,11 +181,7 @@ public final class OutputCollector {
                     part.timestamp(),
                     expected,
                     part.checksum());
-            messenger
-                    .getEnvironment()
-                    .getMetrics()
-                    .counter("lockstep.worker.divergences")
-                    .increment();
+            divergenceCounter.increment();
             hasDiverged = true;
             divergenceListener.run();
         }

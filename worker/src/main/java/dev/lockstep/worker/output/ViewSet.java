@@ -16,12 +16,6 @@ public record ViewSet(int[] ids) {
         return Arrays.binarySearch(ids, viewId) >= 0;
     }
 
-    public ViewSet intersect(ViewSet other) {
-        return equals(other)
-                ? this
-                : new ViewSet(Arrays.stream(ids).filter(other::contains).toArray());
-    }
-
     @Override
     public boolean equals(Object other) {
         return other instanceof ViewSet set && Arrays.equals(ids, set.ids);

@@ -5,8 +5,8 @@ import java.util.List;
 
 /**
  * {@code count} consecutive groups from {@code head}, wrapping around. Outputs and history are gathered recursively:
- * the head answers for the whole range, after asking the heads of the parts of its tail. Each gateway starts from
- * another head, which spreads the relaying over the cluster.
+ * the head answers for the whole range, after asking the heads of the parts of its tail. Gateways start from
+ * different heads, which spreads the relaying over the cluster.
  */
 public record GroupRange(int head, int count) {
     /** Splits this range into at most {@link GroupTree#FAN_OUT} ranges of nearly equal size. */

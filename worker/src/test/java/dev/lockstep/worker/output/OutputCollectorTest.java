@@ -8,7 +8,6 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.topology.GroupRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,14 +33,14 @@ class OutputCollectorTest {
 
     @Test
     void emitsOnceWhenEveryGroupHasAnswered() {
-        collector.acceptPart(0, createPart(5, 10, 1, 2));
-        collector.acceptPart(0, createPart(5, 10, 1, 2));
+        collector.acceptPart(0, createPart(5, 10, 2));
+        collector.acceptPart(0, createPart(5, 10, 2));
         assertThat(emitted).isEmpty();
-        collector.acceptPart(1, createPart(5, 20, 2));
-        collector.acceptPart(1, createPart(5, 20, 2));
+        collector.acceptPart(1, createPart(5, 20, 1));
+        collector.acceptPart(1, createPart(5, 20, 1));
         assertThat(emitted).singleElement().satisfies(completed -> {
-            assertThat(completed.views().ids()).containsExactly(2);
-            assertThat(completed.deltas()).extracting(ViewDelta::viewId).containsExactly(2, 2);
+            assertThat(completed.selectionVersion()).isEqualTo(1);
+            assertThat(completed.deltas()).hasSize(2);
         });
     }
 
@@ -65,11 +64,22 @@ class OutputCollectorTest {
         assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(5L);
     }
 
-    private static CompletedTimestamp createPart(long timestamp, long checksum, int... viewIds) {
-        List<ViewDelta> deltas = Arrays.stream(viewIds)
-                .mapToObj(id -> new ViewDelta(id, 1, 0, new byte[1]))
-                .toList();
-        return new CompletedTimestamp(
-                timestamp, timestamp - 1, 1, 1, checksum, new ViewSet(viewIds), deltas, List.of());
+    @Test
+    void waitsForTheReplicaThatHasTheEmittedSelectionVersion() {
+        collector.acceptPart(0, createPart(5, 0, 2));
+        collector.acceptPart(1, createPart(5, 0, 2));
+        collector.acceptPart(0, createPart(6, 0, 2));
+        collector.acceptPart(1, createPart(6, 0, 1));
+        collector.acceptPart(1, createPart(6, 0, 2));
+        assertThat(emitted).extracting(CompletedTimestamp::selectionVersion).containsExactly(2L, 2L);
+    }
+
+    private static CompletedTimestamp createPart(long timestamp, long checksum) {
+        return createPart(timestamp, checksum, 0);
+    }
+
+    private static CompletedTimestamp createPart(long timestamp, long checksum, long selectionVersion) {
+        List<ViewDelta> deltas = List.of(new ViewDelta(1, 1, 0, new byte[1]));
+        return new CompletedTimestamp(timestamp, timestamp - 1, 1, 1, checksum, selectionVersion, deltas, List.of());
     }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class OutputPublisherTest {
     private static final List<Address> REPLICAS = List.of(new Address("worker", 1), new Address("worker", 2));
     private static final Layout LAYOUT = new Layout(1, 1, Collections.nCopies(GroupTree.FAN_OUT + 1, REPLICAS));
-    private static final ViewSet VIEWS = ViewSet.of(List.of(1));
+    private static final ViewSelection SELECTION = ViewSelection.ofViews(List.of(1));
 
     private final Simulation simulation = new Simulation(1);
     private final List<OutputPublisher> publishers = new ArrayList<>();
@@ -34,7 +35,8 @@ class OutputPublisherTest {
             OutputPublisher publisher = new OutputPublisher(messenger, 0, () -> {});
             messenger.register(
                     Subscription.TYPE,
-                    (source, subscription) -> publisher.handleSubscription(LAYOUT, source, subscription));
+                    (source, subscription) -> CompletableFuture.completedFuture(
+                            publisher.handleSubscription(LAYOUT, source, subscription)));
             publishers.add(publisher);
         }));
         simulation.addNode(new Address("gateway", 1), environment -> {
@@ -45,7 +47,7 @@ class OutputPublisherTest {
                 received.add(message);
                 collector.acceptMessage(source, message);
             });
-            collector.renewSubscription(LAYOUT, new Subscription(1, 1, range, 1, VIEWS, 0, 0L));
+            collector.renewSubscription(LAYOUT, 1, SELECTION, 0);
         });
         simulation.runFor(Duration.ofMillis(10));
     }
@@ -72,6 +74,7 @@ class OutputPublisherTest {
 
     private static void publishOutput(OutputPublisher publisher, long timestamp) {
         List<ViewDelta> deltas = List.of(new ViewDelta(1, 1, 0, new byte[100_000]));
-        publisher.publishOutput(new CompletedTimestamp(timestamp, timestamp - 1, 1, 1, 0, VIEWS, deltas, List.of()));
+        publisher.publishOutput(
+                new CompletedTimestamp(timestamp, timestamp - 1, 1, 1, 0, Long.MAX_VALUE, deltas, List.of()));
     }
 }
