@@ -224,6 +224,11 @@ public final class Shard implements AutoCloseable {
         store.markCheckpoint();
     }
 
+    /** Notes that the checkpoint at {@code timestamp} is complete, so that the changes before it can be forgotten. */
+    public void confirmCheckpoint(long timestamp) {
+        store.confirmCheckpoint(timestamp);
+    }
+
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
     public void enableProfiling() {
         timer.enable();

@@ -5,11 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node of a {@link DeltaTable}'s binary trie, for the rows whose path starts with the {@code depth} top bits of {@code
- * prefix}. A leaf's rows are in its pages, in the order of their arrival:
- *
- * <pre>
- * | older than the open capture | captureFrom: to be captured | markIndex: appended since the last checkpoint mark |
- * </pre>
+ * prefix}. A leaf's rows are in its pages, in the order of their arrival.
  */
 final class Bucket {
     final long prefix;
@@ -19,8 +15,6 @@ final class Bucket {
     final int index;
 
     Bucket @Nullable [] children;
-    int captureFrom;
-    int markIndex;
     /** The row count at which the bucket is consolidated next. */
     int rewriteCount;
     /** The lookups since the bucket was last rewritten. */

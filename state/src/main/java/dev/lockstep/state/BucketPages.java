@@ -88,6 +88,12 @@ final class BucketPages {
         prefetchPages(bucket.pages.elements(), bucket.pages.size());
     }
 
+    /** Loads the pages of a bucket's rows from index {@code from} up to {@code to} into the cache. */
+    void prefetchRange(Bucket bucket, int from, int to) {
+        int[] pageIds = Arrays.copyOfRange(bucket.pages.elements(), from >>> PAGE_SHIFT, Math.ceilDiv(to, PAGE_ROWS));
+        prefetchPages(pageIds, from < to ? pageIds.length : 0);
+    }
+
     /** Loads the pages of those buckets that have few. Each loop takes one step towards the rows for all buckets. */
     void prefetchSmallBuckets(Bucket[] buckets) {
         int[][] pageLists = new int[buckets.length][];

@@ -5,51 +5,58 @@ import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowBits;
 import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records how a table differs from its last checkpoint mark, and lets a {@link TableCapture} copy a row before its
- * first change after the mark. Nothing is recorded before the first mark, because the first capture is full anyway.
+ * Records how a table differs from the last complete checkpoint, and lets a {@link TableCapture} copy a row before its
+ * first change after a mark. Nothing is recorded before the first mark, because the first capture is full anyway.
+ *
+ * <pre>
+ * base -- unconfirmed: the intervals of checkpoints that are not known to be complete -- last mark -- recent -- now
+ * </pre>
  */
 final class ChangeTracker {
     private final RowStorage storage;
     private final ValuePool pool;
     private final int keyWidth;
-
-    /** The live rows that were inserted or updated since the mark. */
-    private final RowBits dirtyRows = new RowBits();
-
-    private final RowBits insertedRows = new RowBits();
+    private final RowChanges unconfirmed = new RowChanges();
+    private final RowChanges recent = new RowChanges();
 
     /** The rows that the capture has yet to copy, all of them unchanged since the mark. */
     private final RowBits pendingRows = new RowBits();
 
-    /** The keys, back to back, of the rows that existed at the mark and were removed. Their handles are retained. */
-    private LongArrayList removedKeys = new LongArrayList(0);
-
     private boolean isTracking;
-    private boolean needsFullCapture = true;
+    private boolean allowsPatches;
     private @Nullable TableCapture capture;
 
     ChangeTracker(RowStorage storage, ValuePool pool, int keyWidth) {
         this.storage = storage;
         this.pool = pool;
         this.keyWidth = keyWidth;
+        recent.needsFullCapture = true;
+    }
+
+    /** See {@link RowTable#allowPatches}. */
+    void allowPatches() {
+        allowsPatches = true;
     }
 
     void markInserted(int row) {
         if (isTracking) {
-            ensureCapacity();
-            dirtyRows.add(row);
-            insertedRows.add(row);
+            recent.ensureCapacity(storage.getRowLimit());
+            pendingRows.ensureCapacity(storage.getRowLimit());
+            recent.dirtyRows.add(row);
+            recent.insertedRows.add(row);
         }
     }
 
-    /** Must precede the write. */
-    void markUpdated(int row) {
+    /** Must precede the write. {@code columnMask} has the bits, modulo 64, of the columns that may change. */
+    void markUpdated(int row, long columnMask) {
         if (isTracking) {
-            dirtyRows.add(row);
+            recent.dirtyRows.add(row);
+            if ((columnMask & ~recent.columnMask) != 0 && !recent.insertedRows.contains(row)) {
+                recent.columnMask |= columnMask;
+            }
             if (capture != null && pendingRows.contains(row)) {
                 capture.copyRow(row);
             }
@@ -58,9 +65,8 @@ final class ChangeTracker {
 
     void markRemoved(int row) {
         if (isTracking) {
-            markUpdated(row);
-            dirtyRows.remove(row);
-            if (!needsFullCapture && !insertedRows.contains(row)) {
+            markUpdated(row, 0);
+            if (!recent.needsFullCapture && !recent.insertedRows.contains(row)) {
                 recordRemovedKey(row);
             }
         }
@@ -68,7 +74,7 @@ final class ChangeTracker {
 
     /** Loads what {@link #markUpdated} touches for a block of rows. */
     void prefetchFlags(int[] rows, int from, int to, ProbeBuffers buffers) {
-        dirtyRows.prefetch(rows, from, to, buffers);
+        recent.dirtyRows.prefetch(rows, from, to, buffers);
         if (capture != null) {
             pendingRows.prefetch(rows, from, to, buffers);
         }
@@ -78,19 +84,16 @@ final class ChangeTracker {
         return capture != null;
     }
 
-    /** Starts a new interval, and returns the changes of the last one, or all rows if {@code isFull}. */
-    TableCapture beginCapture(RowTable table, boolean isFull) {
-        boolean capturesAll = isFull || needsFullCapture;
-        ensureCapacity();
-        pendingRows.clear();
-        pendingRows.addAll(capturesAll ? storage.getLiveRows() : dirtyRows, storage.getRowLimit());
-        LongArrayList keys = new LongArrayList(0);
-        if (!capturesAll) {
-            keys = removedKeys;
-            removedKeys = new LongArrayList(0);
-        }
+    /** Sets a mark, and returns the changes since the base, or all rows if {@code isFull}. */
+    TableCapture beginCapture(RowTable table, BlockBuffer.Encoder encoder, boolean isFull) {
         mark();
-        capture = new TableCapture(table, pool, capturesAll, pendingRows, keys);
+        boolean capturesAll = isFull || unconfirmed.needsFullCapture;
+        pendingRows.clear();
+        pendingRows.addAll(storage.getLiveRows(), storage.getRowLimit());
+        if (!capturesAll) {
+            pendingRows.retainAll(unconfirmed.dirtyRows, storage.getRowLimit());
+        }
+        capture = new TableCapture(table, encoder, pendingRows, capturesAll ? null : unconfirmed, allowsPatches);
         return capture;
     }
 
@@ -99,41 +102,52 @@ final class ChangeTracker {
         capture = capture == closedCapture ? null : capture;
     }
 
-    /** Starts a new interval, and forgets the changes of the last one. */
+    /** Ends the recent interval. */
     void mark() {
         if (capture != null) {
             capture.close();
         }
-        releaseRemovedKeys();
-        ensureCapacity();
-        dirtyRows.clear();
-        insertedRows.clear();
+        int rowLimit = storage.getRowLimit();
+        recent.ensureCapacity(rowLimit);
+        unconfirmed.ensureCapacity(rowLimit);
+        pendingRows.ensureCapacity(rowLimit);
+        unconfirmed.absorb(recent, rowLimit, pool);
+        if (exceedsRemovedKeyLimit(unconfirmed)) {
+            requireFullCapture(unconfirmed);
+        }
         isTracking = true;
-        needsFullCapture = false;
+    }
+
+    /** Makes the last mark the base. An open capture still reads the changes, and keeping too many is harmless. */
+    void confirmMark() {
+        if (capture == null) {
+            unconfirmed.clear(pool);
+        }
     }
 
     void releaseRemovedKeys() {
-        removedKeys.forEach((long word) -> pool.release(word));
-        removedKeys = new LongArrayList(0);
-    }
-
-    private void ensureCapacity() {
-        dirtyRows.ensureCapacity(storage.getRowLimit());
-        insertedRows.ensureCapacity(storage.getRowLimit());
-        pendingRows.ensureCapacity(storage.getRowLimit());
+        recent.releaseRemovedKeys(pool);
+        unconfirmed.releaseRemovedKeys(pool);
     }
 
     private void recordRemovedKey(int row) {
-        if (removedKeys.size() >= (long) storage.getRowCount() * keyWidth) {
-            // Writing the remaining rows is now cheaper than writing the removals.
-            needsFullCapture = true;
-            releaseRemovedKeys();
-            return;
-        }
         for (int column = 0; column < keyWidth; column++) {
             long word = Memory.getWord(storage.getAddress(row), column);
             pool.retain(word);
-            removedKeys.add(word);
+            recent.removedKeys.add(word);
         }
+        if (keyWidth == 0 || exceedsRemovedKeyLimit(recent)) {
+            requireFullCapture(recent);
+        }
+    }
+
+    /** Returns whether writing the remaining rows is cheaper than writing the removals. */
+    private boolean exceedsRemovedKeyLimit(RowChanges changes) {
+        return changes.removedKeys.size() > (long) storage.getRowCount() * keyWidth;
+    }
+
+    private void requireFullCapture(RowChanges changes) {
+        changes.needsFullCapture = true;
+        changes.releaseRemovedKeys(pool);
     }
 }

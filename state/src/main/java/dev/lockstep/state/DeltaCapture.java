@@ -1,59 +1,61 @@
 package dev.lockstep.state;
 
-import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
-import dev.lockstep.core.ValuePool;
-import dev.lockstep.state.memory.Memory;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@link DeltaTable} from before a checkpoint mark, read while the table keeps changing. Appending leaves
- * them in place, and a bucket that is about to be rewritten is encoded first.
+ * them in place, and a bucket that is about to be rewritten is copied first.
  */
 final class DeltaCapture implements RowCapture {
-    private static final int MIN_BLOCK_ROWS = 1024;
-
+    private final TableSummary summary;
+    private final boolean isFull;
     private final BucketPages pages;
+    private final BucketMarks marks;
     private final List<Bucket> leaves;
-    private final ValuePool pool;
-    private final Summary summary;
-    private final ColumnCodec codec = new ColumnCodec();
-    private final Queue<TableCapture.Block> blocks = new ArrayDeque<>();
-    private final Batch rows;
+    private final BlockBuffer buffer;
+    private final long[] addresses = new long[BucketPages.PAGE_ROWS];
     private int nextLeafIndex;
     private boolean isClosed;
 
     /** @param leaves the table's own list; leaves that are added later have nothing to capture */
-    DeltaCapture(DeltaTable table, BucketPages pages, List<Bucket> leaves, ValuePool pool, boolean isFull) {
+    DeltaCapture(
+            TableSummary summary,
+            boolean isFull,
+            BucketPages pages,
+            BucketMarks marks,
+            List<Bucket> leaves,
+            BlockBuffer.Encoder encoder) {
+        this.summary = summary;
+        this.isFull = isFull;
         this.pages = pages;
+        this.marks = marks;
         this.leaves = leaves;
-        this.pool = pool;
-        this.summary = new Summary(table.getName(), table.getLayout(), true, isFull, table.getRowCount());
-        this.rows = new Batch(table.getLayout().getWidth());
+        this.buffer = new BlockBuffer(encoder, summary.layout(), RowBlock.Kind.ROWS, 0);
     }
 
     @Override
-    public Summary getSummary() {
+    public TableSummary getSummary() {
         return summary;
     }
 
     @Override
-    public TableCapture.@Nullable Block readBlock() {
-        while (blocks.isEmpty() && rows.getRowCount() < MIN_BLOCK_ROWS && nextLeafIndex < leaves.size()) {
-            copyRows(leaves.get(nextLeafIndex++));
+    public boolean isFull() {
+        return isFull;
+    }
+
+    @Override
+    public @Nullable RowBlock readBlock() {
+        while (!buffer.hasBlock() && nextLeafIndex < leaves.size()) {
+            captureBucket(leaves.get(nextLeafIndex++));
         }
-        encodeRows();
-        return blocks.poll();
+        return buffer.takeBlock();
     }
 
     @Override
     public void close() {
         isClosed = true;
-        blocks.clear();
+        buffer.discard();
     }
 
     boolean isClosed() {
@@ -61,36 +63,21 @@ final class DeltaCapture implements RowCapture {
     }
 
     void captureBucket(Bucket bucket) {
-        if (!isClosed) {
-            copyRows(bucket);
-            encodeRows();
+        if (isClosed) {
+            return;
         }
-    }
-
-    private void copyRows(Bucket bucket) {
-        rows.ensureCapacity(rows.getRowCount() + bucket.markIndex - bucket.captureFrom);
-        while (bucket.captureFrom < bucket.markIndex) {
-            int from = bucket.captureFrom;
-            int count = Math.min(bucket.markIndex - from, BucketPages.PAGE_ROWS - from % BucketPages.PAGE_ROWS);
+        int from = marks.takeCaptureIndex(bucket.index);
+        int to = marks.getMarkIndex(bucket.index);
+        pages.prefetchRange(bucket, from, to);
+        long rowBytes = (long) summary.layout().getWidth() * Long.BYTES;
+        while (from < to) {
+            int count = Math.min(to - from, BucketPages.PAGE_ROWS - from % BucketPages.PAGE_ROWS);
             long address = pages.getAddress(BucketPages.getRow(bucket, from));
-            int width = rows.getColumnCount();
-            for (int column = 0; column < width; column++) {
-                long[] words = rows.getColumn(column);
-                for (int index = 0; index < count; index++) {
-                    words[rows.getRowCount() + index] = Memory.getWord(address, index * width + column);
-                }
+            for (int index = 0; index < count; index++) {
+                addresses[index] = address + index * rowBytes;
             }
-            rows.setRowCount(rows.getRowCount() + count);
-            bucket.captureFrom += count;
-        }
-    }
-
-    private void encodeRows() {
-        if (!rows.isEmpty()) {
-            ByteWriter writer = new ByteWriter(4 * rows.getRowCount() * rows.getColumnCount());
-            codec.encodeBatch(rows, pool, writer);
-            blocks.add(new TableCapture.Block(false, writer.toByteArray()));
-            rows.clear();
+            buffer.addRows(addresses, count);
+            from += count;
         }
     }
 }

@@ -37,10 +37,10 @@ public final class DeltaTable {
     private final ProbeBuffers buffers;
     private final BucketTrie trie = new BucketTrie();
     private final BucketPages pages;
+    private final BucketMarks marks = new BucketMarks();
     private final List<Bucket> fullBuckets = new ArrayList<>();
     private Consolidator consolidator = (words, from, to) -> to;
     private @Nullable DeltaCapture capture;
-    private boolean isMarked;
 
     /** Adds up rows with equal keys. The owner supplies it, because only the owner knows how values add. */
     public interface Consolidator {
@@ -91,7 +91,7 @@ public final class DeltaTable {
             List.copyOf(trie.getLeaves()).forEach(trie::splitLeaf);
         }
         for (Bucket bucket : trie.getLeaves()) {
-            placeRows(bucket, new long[0], 0, 0, MAX_BUCKET_ROWS);
+            placeRows(bucket, new long[0], new int[BucketMarks.RANGE_COUNT], MAX_BUCKET_ROWS);
             bucket.rewriteCount =
                     computeRewriteCount(bucket, rowCount / trie.getLeaves().size());
         }
@@ -213,49 +213,60 @@ public final class DeltaTable {
         return true;
     }
 
-    /** Consolidates the rows before and after the mark separately, because the latter are the next increment. */
+    /** Consolidates the ranges between the checkpoint marks separately, because the later ones are the next increment. */
     private void rewriteBucket(Bucket bucket, int maxRowCount) {
         if (capture != null) {
             capture.captureBucket(bucket);
         }
-        int end = pages.getRowCount(bucket) * width;
-        int markOffset = bucket.markIndex * width;
-        long[] words = buffers.getBucketWords(end);
+        int[] ends = marks.getRangeEnds(bucket.index, pages.getRowCount(bucket));
+        long[] words = buffers.getBucketWords(pages.getRowCount(bucket) * width);
         pages.takeRows(bucket, words);
-        int newMarkOffset = consolidator.consolidateRows(words, 0, markOffset);
-        int recentLength = consolidator.consolidateRows(words, markOffset, end) - markOffset;
-        System.arraycopy(words, markOffset, words, newMarkOffset, recentLength);
-        placeRows(bucket, words, newMarkOffset / width, (newMarkOffset + recentLength) / width, maxRowCount);
+        for (int range = 0, from = 0, newEnd = 0; range < ends.length; range++) {
+            int to = ends[range] * width;
+            int length = from == to ? 0 : consolidator.consolidateRows(words, from, to) - from;
+            System.arraycopy(words, from, words, newEnd, length);
+            newEnd += length;
+            ends[range] = newEnd / width;
+            from = to;
+        }
+        placeRows(bucket, words, ends, maxRowCount);
     }
 
-    private void placeRows(Bucket bucket, long[] words, int markIndex, int count, int maxRowCount) {
+    /** {@code ends} are those of {@link BucketMarks#getRangeEnds}. */
+    private void placeRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
+        int count = ends[ends.length - 1];
         boolean isSplit = count > maxRowCount
                 && bucket.depth < Long.SIZE
                 && (count > MAX_BUCKET_ROWS || hasSeveralGroups(words, count));
         if (!isSplit) {
             pages.putRows(bucket, words, count);
-            bucket.markIndex = markIndex;
-            bucket.captureFrom = markIndex;
+            marks.setRangeEnds(bucket.index, ends);
             bucket.lookupCount = 0;
             bucket.rewriteCount = computeRewriteCount(bucket, count);
             return;
         }
         long[][] childWords = {words, new long[count * width]};
         int[] counts = new int[2];
-        int[] markIndexes = new int[2];
-        for (int index = 0; index < count; index++) {
-            int offset = index * width;
-            int child = bucket.selectChild(
-                    bucket.depth < BucketTrie.GROUP_HASH_BITS
-                            ? (long) hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS
-                            : computePath(words, offset));
-            System.arraycopy(words, offset, childWords[child], counts[child]++ * width, width);
-            markIndexes[child] += index < markIndex ? 1 : 0;
+        int[][] childEnds = new int[2][ends.length];
+        for (int range = 0, index = 0; range < ends.length; range++) {
+            for (; index < ends[range]; index++) {
+                int child = selectChild(bucket, words, index * width);
+                System.arraycopy(words, index * width, childWords[child], counts[child]++ * width, width);
+            }
+            childEnds[0][range] = counts[0];
+            childEnds[1][range] = counts[1];
         }
         Bucket[] children = trie.splitLeaf(bucket);
         for (int child = 0; child < children.length; child++) {
-            placeRows(children[child], childWords[child], markIndexes[child], counts[child], maxRowCount);
+            placeRows(children[child], childWords[child], childEnds[child], maxRowCount);
         }
+    }
+
+    private int selectChild(Bucket bucket, long[] words, int offset) {
+        return bucket.selectChild(
+                bucket.depth < BucketTrie.GROUP_HASH_BITS
+                        ? (long) hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS
+                        : computePath(words, offset));
     }
 
     /**
@@ -323,24 +334,31 @@ public final class DeltaTable {
         return (int) ((state * MULTIPLIER) >>> Integer.SIZE);
     }
 
-    /** Starts a new checkpoint interval, and forgets the rows appended in the last one. */
-    void mark() {
-        beginCapture(false).close();
+    TableSummary getSummary() {
+        return new TableSummary(name, layout, true, getRowCount());
     }
 
-    /** Starts a new checkpoint interval, and returns the rows appended in the last one, or all rows if {@code isFull}. */
-    DeltaCapture beginCapture(boolean isFull) {
+    void mark() {
+        mark(false);
+    }
+
+    void confirmMark() {
+        marks.confirmMark();
+    }
+
+    /** Sets a checkpoint mark, and returns the rows appended since the confirmed one, or all rows if {@code isFull}. */
+    DeltaCapture beginCapture(BlockBuffer.Encoder encoder, boolean isFull) {
+        boolean capturesAll = isFull || !marks.hasBase();
+        mark(capturesAll);
+        capture = new DeltaCapture(getSummary(), capturesAll, pages, marks, trie.getLeaves(), encoder);
+        return capture;
+    }
+
+    private void mark(boolean capturesAll) {
         if (capture != null) {
             capture.close();
         }
-        boolean capturesAll = isFull || !isMarked;
-        for (Bucket bucket : trie.getLeaves()) {
-            bucket.captureFrom = capturesAll ? 0 : bucket.markIndex;
-            bucket.markIndex = pages.getRowCount(bucket);
-        }
-        isMarked = true;
-        capture = new DeltaCapture(this, pages, trie.getLeaves(), pool, capturesAll);
-        return capture;
+        marks.mark(pages, trie.getLeaves(), capturesAll);
     }
 
     /** Releases the handles of some more buckets; after the last it frees the memory and returns true. */

@@ -93,6 +93,35 @@ public final class RowTable {
         }
     }
 
+    /**
+     * Lets checkpoints store only the columns that updates have changed. Either replica may write the next checkpoint,
+     * so both must hold exactly the same keys and values.
+     */
+    public void allowPatches() {
+        tracker.allowPatches();
+    }
+
+    /** Inserts whole rows, whose keys must be distinct and absent, before the first step and the first checkpoint mark. */
+    public void loadRows(long[][] columns, int count) {
+        int[] rows = buffers.insertedRows;
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int blockSize = Math.min(KeyIndex.BLOCK_SIZE, count - from);
+            int[] hashes = index.hashBlock(columns, from, from + blockSize);
+            index.getSlots().prefetchSlots(hashes, blockSize, buffers);
+            storage.appendRows(blockSize, rows, buffers.addresses);
+            for (int column = 0; column < layout.getWidth(); column++) {
+                for (int offset = 0; offset < blockSize; offset++) {
+                    pool.retain(columns[column][from + offset]);
+                    Memory.putWord(buffers.addresses[offset], column, columns[column][from + offset]);
+                }
+            }
+            index.getSlots().insertAll(hashes, rows, blockSize);
+            if (groups != null) {
+                groups.linkAll(rows, blockSize);
+            }
+        }
+    }
+
     /** Returns whether a row with this id exists. */
     public boolean contains(int row) {
         return row < storage.getRowLimit() && storage.getLiveRows().contains(row);
@@ -176,7 +205,7 @@ public final class RowTable {
         if (oldWord == word) {
             return;
         }
-        tracker.markUpdated(row);
+        tracker.markUpdated(row, 1L << column);
         if (undoLog != null) {
             undoLog.logUpdate(row, column, oldWord, word);
         }
@@ -200,7 +229,7 @@ public final class RowTable {
         if (undoLog != null) {
             throw new IllegalStateException("table=" + name + " is versioned and must be written with set");
         }
-        tracker.markUpdated(row);
+        tracker.markUpdated(row, -1);
         return storage.getAddress(row);
     }
 
@@ -286,6 +315,10 @@ public final class RowTable {
 
     void prefetchRows(int[] rows, int from, int to) {
         storage.prefetchRows(rows, from, to, buffers);
+    }
+
+    TableSummary getSummary() {
+        return new TableSummary(name, layout, false, getRowCount());
     }
 
     RowStorage getStorage() {

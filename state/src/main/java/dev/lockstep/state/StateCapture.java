@@ -10,7 +10,7 @@ public record StateCapture(long timestamp, List<RowCapture> tables, List<LogCapt
     /**
      * A chunk log, to be read at the capture's timestamp.
      *
-     * @param replacedSequences the chunks that were replaced or removed since the previous mark
+     * @param replacedSequences the chunks that were replaced or removed since the confirmed checkpoint
      */
     public record LogCapture(ChunkLog log, long sequenceLimit, long rowCount, NavigableSet<Long> replacedSequences) {}
 

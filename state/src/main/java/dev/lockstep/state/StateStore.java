@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public final class StateStore implements AutoCloseable {
     private long timestamp;
     private long horizon;
     private long markTimestamp = NO_MARK;
+
+    /** The last mark whose checkpoint is known to be complete. */
+    private long baseTimestamp = NO_MARK;
 
     /** Keeps a timestamp readable until it is closed. */
     public final class Pin implements AutoCloseable {
@@ -189,14 +193,14 @@ public final class StateStore implements AutoCloseable {
                 + logs.values().stream().mapToLong(ChunkLog::getSizeBytes).sum();
     }
 
-    /** Returns whether changes are tracked relative to the state at {@code baseTimestamp}. */
-    public boolean isMarkedAt(long baseTimestamp) {
-        return markTimestamp == baseTimestamp;
+    /** Returns whether the last mark is at {@code checkpointTimestamp}. */
+    public boolean isMarkedAt(long checkpointTimestamp) {
+        return markTimestamp == checkpointTimestamp;
     }
 
     /**
-     * Tracks changes from the current timestamp on, without writing a checkpoint: the other replica writes this one,
-     * and this replica can then write the next as an increment to it. Any open capture must be closed first.
+     * Sets a mark at the current timestamp without writing a checkpoint: the other replica writes this one, and this
+     * replica can then write the next as an increment to it. Any open capture must be closed first.
      */
     public void markCheckpoint() {
         tables.values().forEach(table -> table.getTracker().mark());
@@ -205,15 +209,33 @@ public final class StateStore implements AutoCloseable {
         markTimestamp = timestamp;
     }
 
-    /** Marks a checkpoint, and returns the changes since the previous mark, or all rows if {@code isFull}. */
-    public StateCapture beginCapture(boolean isFull) {
+    /**
+     * Notes that a checkpoint is complete, and returns whether the next capture is relative to it. The changes before
+     * a mark are kept until it is confirmed, so an abandoned checkpoint only makes the next increment longer.
+     */
+    public boolean confirmCheckpoint(long checkpointTimestamp) {
+        if (checkpointTimestamp == markTimestamp && baseTimestamp != markTimestamp) {
+            tables.values().forEach(table -> table.getTracker().confirmMark());
+            deltaTables.values().forEach(DeltaTable::confirmMark);
+            logs.values().forEach(ChunkLog::confirmMark);
+            baseTimestamp = checkpointTimestamp;
+        }
+        return checkpointTimestamp == baseTimestamp;
+    }
+
+    /** Sets a mark, and returns the changes since the confirmed checkpoint, or all rows of the tables that need it. */
+    public StateCapture beginCapture(Predicate<TableSummary> needsFullCapture) {
+        BlockBuffer.Encoder encoder = new BlockBuffer.Encoder(pool);
         List<RowCapture> tableCaptures = new ArrayList<>();
         for (RowTable table : tables.values()) {
             // Local rows are merged by addition when they are restored, which an increment cannot express.
-            boolean isLocal = table.getLayout().partitioning().equals(Partitioning.LOCAL);
-            tableCaptures.add(table.getTracker().beginCapture(table, isFull || isLocal));
+            boolean isFull = table.getLayout().partitioning().equals(Partitioning.LOCAL)
+                    || needsFullCapture.test(table.getSummary());
+            tableCaptures.add(table.getTracker().beginCapture(table, encoder, isFull));
         }
-        deltaTables.values().forEach(table -> tableCaptures.add(table.beginCapture(isFull)));
+        for (DeltaTable table : deltaTables.values()) {
+            tableCaptures.add(table.beginCapture(encoder, needsFullCapture.test(table.getSummary())));
+        }
         List<StateCapture.LogCapture> logCaptures = new ArrayList<>();
         for (ChunkLog log : logs.values()) {
             logCaptures.add(new StateCapture.LogCapture(log, log.getSequenceLimit(), log.getRowCount(), log.mark()));

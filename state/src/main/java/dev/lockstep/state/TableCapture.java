@@ -1,175 +1,122 @@
 package dev.lockstep.state;
 
-import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
-import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Words;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.RowBits;
-import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's changes between two checkpoint marks, or all of its rows at the later mark, read block by block while the
- * table keeps changing. A row that is about to change is copied first.
+ * One table's changes up to a checkpoint mark, or all of its rows at the mark, read block by block while the table keeps
+ * changing. A row that is about to change is copied first.
  */
-public final class TableCapture implements RowCapture {
-    private static final int MAX_BLOCK_WORD_COUNT = 1 << 14;
-    private static final int MAX_BLOCK_HANDLE_BYTES = 1 << 19;
-
+final class TableCapture implements RowCapture {
     private final RowTable table;
-    private final ValuePool pool;
-    private final Summary summary;
+    private final TableSummary summary;
+    private final boolean isFull;
     private final RowBits pendingRows;
     private final LongArrayList removedKeys;
-    private final BlockBuffer rowBuffer;
+
+    /** The rows that are copied whole while the others are patches, or null if all are copied whole. */
+    private final @Nullable RowBits insertedRows;
+
     private final BlockBuffer keyBuffer;
+    private final BlockBuffer rowBuffer;
+    private final BlockBuffer patchBuffer;
+    private final int[] rows = new int[KeyIndex.BLOCK_SIZE];
+    private final long[] rowAddresses = new long[KeyIndex.BLOCK_SIZE];
+    private final long[] patchAddresses = new long[KeyIndex.BLOCK_SIZE];
     private int removedKeyOffset;
     private int nextRow;
 
-    /**
-     * Rows, or the keys of removed rows, as {@link ColumnCodec#encodeBatch} writes them.
-     *
-     * @param isRemoval all removals of a capture precede its rows
-     */
-    public record Block(boolean isRemoval, byte[] bytes) {}
-
-    TableCapture(RowTable table, ValuePool pool, boolean isFull, RowBits pendingRows, LongArrayList removedKeys) {
+    /** @param changes null for a full capture; they must not change until the capture is closed */
+    TableCapture(
+            RowTable table,
+            BlockBuffer.Encoder encoder,
+            RowBits pendingRows,
+            @Nullable RowChanges changes,
+            boolean allowsPatches) {
+        TableLayout layout = table.getLayout();
         this.table = table;
-        this.pool = pool;
-        this.summary = new Summary(table.getName(), table.getLayout(), false, isFull, table.getRowCount());
+        this.summary = table.getSummary();
+        this.isFull = changes == null;
         this.pendingRows = pendingRows;
-        this.removedKeys = removedKeys;
-        this.rowBuffer = new BlockBuffer(table.getLayout().getWidth(), false);
-        this.keyBuffer = new BlockBuffer(table.getLayout().keyWidth(), true);
+        this.removedKeys = changes == null ? new LongArrayList(0) : changes.removedKeys;
+        this.insertedRows = changes != null && allowsPatches ? changes.insertedRows : null;
+        this.keyBuffer = new BlockBuffer(encoder, layout, RowBlock.Kind.REMOVED_KEYS, 0);
+        this.rowBuffer = new BlockBuffer(encoder, layout, RowBlock.Kind.ROWS, 0);
+        this.patchBuffer =
+                new BlockBuffer(encoder, layout, RowBlock.Kind.PATCHES, changes == null ? 0 : changes.columnMask);
     }
 
     @Override
-    public Summary getSummary() {
+    public TableSummary getSummary() {
         return summary;
     }
 
     @Override
-    public @Nullable Block readBlock() {
-        while (keyBuffer.blocks.isEmpty() && removedKeyOffset < removedKeys.size()) {
-            copyRemovedKey();
+    public boolean isFull() {
+        return isFull;
+    }
+
+    @Override
+    public @Nullable RowBlock readBlock() {
+        while (!keyBuffer.hasBlock() && removedKeyOffset < removedKeys.size()) {
+            keyBuffer.addRow(removedKeys.elements(), removedKeyOffset);
+            removedKeyOffset += summary.layout().keyWidth();
         }
-        Block removals = keyBuffer.takeBlock();
-        if (removals != null) {
-            return removals;
+        RowBlock block = keyBuffer.takeBlock();
+        if (block != null) {
+            return block;
         }
-        while (rowBuffer.blocks.isEmpty() && nextRow >= 0) {
+        while (!rowBuffer.hasBlock() && !patchBuffer.hasBlock() && nextRow >= 0) {
             copyNextRows();
         }
-        return rowBuffer.takeBlock();
+        block = patchBuffer.hasBlock() ? null : rowBuffer.takeBlock();
+        return block != null ? block : patchBuffer.takeBlock();
     }
 
     @Override
     public void close() {
         table.getTracker().endCapture(this);
         nextRow = -1;
-        while (removedKeyOffset < removedKeys.size()) {
-            pool.release(removedKeys.getLong(removedKeyOffset++));
-        }
-        rowBuffer.discard();
+        removedKeyOffset = Integer.MAX_VALUE;
         keyBuffer.discard();
+        rowBuffer.discard();
+        patchBuffer.discard();
     }
 
     /** Copies a pending row. */
     void copyRow(int row) {
-        pendingRows.remove(row);
-        rowBuffer.copyRow(table.getAddress(row));
+        rows[0] = row;
+        copyRows(1);
     }
 
     private void copyNextRows() {
-        int[] rows = new int[KeyIndex.BLOCK_SIZE];
         int count = 0;
         while (count < rows.length && (nextRow = pendingRows.findNext(nextRow)) >= 0) {
             rows[count++] = nextRow++;
         }
         table.prefetchRows(rows, 0, count);
+        copyRows(count);
+    }
+
+    private void copyRows(int count) {
+        int rowCount = 0;
+        int patchCount = 0;
         for (int index = 0; index < count; index++) {
-            copyRow(rows[index]);
-        }
-    }
-
-    private void copyRemovedKey() {
-        int rowIndex = keyBuffer.batch.addRow(1);
-        for (int column = 0; column < keyBuffer.batch.getColumnCount(); column++) {
-            long word = removedKeys.getLong(removedKeyOffset++);
-            keyBuffer.setWord(column, rowIndex, word);
-            pool.release(word);
-        }
-        keyBuffer.encodeIfFull();
-    }
-
-    /** Rows that wait to be encoded, with their handles retained, and the encoded blocks that wait to be read. */
-    private final class BlockBuffer {
-        final Queue<Block> blocks = new ArrayDeque<>(1);
-        final boolean isRemoval;
-        final LongArrayList handles = new LongArrayList(0);
-        Batch batch;
-        long handleBytes;
-
-        BlockBuffer(int width, boolean isRemoval) {
-            this.batch = new Batch(width);
-            this.isRemoval = isRemoval;
-        }
-
-        void copyRow(long address) {
-            int rowIndex = batch.addRow(1);
-            for (int column = 0; column < batch.getColumnCount(); column++) {
-                setWord(column, rowIndex, Memory.getWord(address, column));
-            }
-            encodeIfFull();
-        }
-
-        void setWord(int column, int rowIndex, long word) {
-            batch.getColumn(column)[rowIndex] = word;
-            if (Words.isHandle(word)) {
-                pool.retain(word);
-                handles.add(word);
-                handleBytes += pool.getByteCount(word);
+            int row = rows[index];
+            pendingRows.remove(row);
+            if (insertedRows == null || insertedRows.contains(row)) {
+                rowAddresses[rowCount++] = table.getAddress(row);
+            } else {
+                patchAddresses[patchCount++] = table.getAddress(row);
             }
         }
-
-        void encodeIfFull() {
-            if (batch.getRowCount() * batch.getColumnCount() >= MAX_BLOCK_WORD_COUNT
-                    || handleBytes >= MAX_BLOCK_HANDLE_BYTES) {
-                encode();
-            }
+        if (rowCount > 0) {
+            rowBuffer.addRows(rowAddresses, rowCount);
         }
-
-        @Nullable
-        Block takeBlock() {
-            if (blocks.isEmpty() && !batch.isEmpty()) {
-                encode();
-            }
-            return blocks.poll();
-        }
-
-        void discard() {
-            releaseHandles();
-            blocks.clear();
-            batch = new Batch(batch.getColumnCount());
-        }
-
-        private void encode() {
-            ByteWriter writer = new ByteWriter(4 * batch.getRowCount() * batch.getColumnCount());
-            new ColumnCodec().encodeBatch(batch, pool, writer);
-            blocks.add(new Block(isRemoval, writer.toByteArray()));
-            batch.clear();
-            releaseHandles();
-        }
-
-        private void releaseHandles() {
-            handles.forEach((long handle) -> pool.release(handle));
-            handles.clear();
-            handleBytes = 0;
+        if (patchCount > 0) {
+            patchBuffer.addRows(patchAddresses, patchCount);
         }
     }
 }

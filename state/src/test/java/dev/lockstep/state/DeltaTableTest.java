@@ -103,11 +103,16 @@ final class DeltaTableTest {
             List<Replica> replicas = List.of(first, second);
             applyRandomStep(replicas, expected, random, 20_000);
             CheckpointManifest manifest = null;
-            for (int round = 0; round < 5; round++) {
+            for (int round = 0; round < 6; round++) {
                 Map<Key, Long> expectedAtMark = new HashMap<>(expected);
                 CheckpointWriter writer = new CheckpointWriter(
                         replicas.get(round % 2).store, new ShardRange(0, 1), manifest, new byte[0]);
                 replicas.get(1 - round % 2).store.markCheckpoint();
+                if (round == 2) {
+                    applyRandomStep(replicas, expected, random, 4_000);
+                    writer.close();
+                    continue;
+                }
                 List<byte[]> locators = new ArrayList<>();
                 while (!writer.isComplete()) {
                     applyRandomStep(replicas, expected, random, 4_000);
@@ -117,6 +122,7 @@ final class DeltaTableTest {
                     }
                 }
                 manifest = writer.finish(locators);
+                second.store.confirmCheckpoint(manifest.timestamp());
                 assertThat(readCheckpoint(manifest, shardCount)).isEqualTo(expectedAtMark);
                 // Only one replica is read, so their buckets split differently.
                 Map<Key, Long> content = new HashMap<>();

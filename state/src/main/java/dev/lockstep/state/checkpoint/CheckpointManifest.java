@@ -14,12 +14,12 @@ import java.util.List;
  * One shard's complete state at a timestamp, as references to stored parts, some of them written by earlier
  * checkpoints. The encoding is a version, the fields in order and a CRC-32C.
  *
- * @param rowParts the last full checkpoint of the tables and the increments since, in the order they are applied
+ * @param rowParts the last full checkpoint of the small tables and the increments since, in the order they are applied
  * @param metadata the owner's own state, such as the catalog
  */
 public record CheckpointManifest(
         long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     /**
      * Stored bytes.
@@ -45,11 +45,24 @@ public record CheckpointManifest(
         }
     }
 
-    /** A row table, whose blocks in parts older than {@code fullTimestamp} are obsolete. */
-    public record Table(String name, TableLayout layout, boolean isDeltaTable, long fullTimestamp, int rowCount) {
+    /**
+     * A table, whose blocks in parts older than {@code fullTimestamp} are obsolete.
+     *
+     * @param storedRowCount the rows in its blocks that are not obsolete, superseded ones included
+     * @param parts the chain of a large table, in the order it is applied; empty if the table is in the shared parts
+     */
+    public record Table(
+            String name,
+            TableLayout layout,
+            boolean isDeltaTable,
+            long fullTimestamp,
+            int rowCount,
+            long storedRowCount,
+            List<Part> parts) {
         private void writeTo(ByteWriter writer) {
             layout.writeTo(writer.writeString(name));
             writer.writeBoolean(isDeltaTable).writeVarint(fullTimestamp).writeVarint(rowCount);
+            writer.writeVarint(storedRowCount).writeList(parts, Part::writeTo);
         }
 
         private static Table readFrom(ByteReader reader) {
@@ -58,7 +71,9 @@ public record CheckpointManifest(
                     TableLayout.readFrom(reader),
                     reader.readBoolean(),
                     reader.readVarint(),
-                    reader.readVarintAsInt());
+                    reader.readVarintAsInt(),
+                    reader.readVarint(),
+                    reader.readList(Part::readFrom));
         }
     }
 
@@ -93,6 +108,7 @@ public record CheckpointManifest(
     /** Returns every part that a restore needs, and that must therefore be kept. */
     public List<Part> getParts() {
         List<Part> parts = new ArrayList<>(rowParts);
+        tables.forEach(table -> parts.addAll(table.parts()));
         logs.forEach(log -> log.runs().forEach(run -> parts.add(run.part())));
         return parts;
     }

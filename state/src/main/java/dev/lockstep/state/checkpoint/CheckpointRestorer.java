@@ -96,7 +96,9 @@ public final class CheckpointRestorer {
 
     private void planSource(CheckpointManifest source) {
         RowLoader rowLoader = new RowLoader(store, range, source, source.equals(sources.getFirst()));
-        for (Part part : source.rowParts()) {
+        List<Part> parts = new ArrayList<>(source.rowParts());
+        source.tables().stream().filter(rowLoader::isLoaded).forEach(table -> parts.addAll(table.parts()));
+        for (Part part : parts) {
             requiredParts.add(part, reader -> rowLoader.loadPart(reader, part.timestamp()));
         }
         for (CheckpointManifest.Log log : source.logs()) {
@@ -160,6 +162,7 @@ public final class CheckpointRestorer {
         store.resetHistory(source.timestamp());
         if (!isRescaled()) {
             store.markCheckpoint();
+            store.confirmCheckpoint(source.timestamp());
         }
     }
 }

@@ -3,14 +3,13 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.lockstep.state.RowCapture;
 import dev.lockstep.state.StateCapture;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.StateStore;
-import dev.lockstep.state.TableCapture;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,49 +20,49 @@ import org.jspecify.annotations.Nullable;
  * slices. Call {@link #writeSlice} and store each returned part until {@link #isComplete}, then {@link #finish}; or
  * {@link #close} to abandon the checkpoint. Either must precede the store's next checkpoint or mark.
  *
- * <p>The content is logical, so the base may have been written by the other replica. A row part is a sequence of
- *
- * <pre>
- * | table name | is removal | block bytes |
- * </pre>
+ * <p>The content is logical, so the base may have been written by the other replica. The small tables come first, in
+ * parts that they share, then the large ones and then the chunk logs.
  */
 public final class CheckpointWriter implements AutoCloseable {
-    private static final int MAX_CHAIN_LENGTH = 256;
-    private static final int SLICE_BYTES = 96 << 10;
+    private static final int SLICE_BYTES = 64 << 10;
+
+    /** A block takes time to copy however well it compresses. */
+    private static final int MIN_BLOCK_COST_BYTES = 8 << 10;
 
     private final StateStore store;
     private final ShardRange range;
     private final byte[] metadata;
     private final StateCapture capture;
     private final PartBuffer buffer;
-    private final List<Part> baseRowParts;
-    private final Map<String, Long> baseFullTimestamps = new HashMap<>();
+    private final ChainPolicy policy;
+    private final List<TableWriter> tableWriters = new ArrayList<>();
     private final List<LogWriter> logWriters = new ArrayList<>();
     private int tableIndex;
     private int logIndex;
-    private int rowPartCount;
+    private int sharedPartCount;
     private boolean isClosed;
 
     /**
      * Starts a checkpoint between steps.
      *
-     * @param base this shard's last complete checkpoint; everything is written again if it is null, or is not the
-     *     store's previous mark
+     * @param base this shard's last complete checkpoint; everything is written again if it is null, or if the store
+     *     has not tracked the changes since
      */
     public CheckpointWriter(StateStore store, ShardRange range, @Nullable CheckpointManifest base, byte[] metadata) {
         this.store = store;
         this.range = range;
         this.metadata = metadata;
         Map<String, List<ChunkRun>> baseRuns = new HashMap<>();
-        boolean isIncremental = false;
-        if (base != null && base.range().equals(range) && store.isMarkedAt(base.timestamp())) {
+        boolean isIncremental = base != null && base.range().equals(range) && store.confirmCheckpoint(base.timestamp());
+        if (base != null && isIncremental) {
             base.logs().forEach(log -> baseRuns.put(log.name(), log.runs()));
-            base.tables().forEach(table -> baseFullTimestamps.put(table.name(), table.fullTimestamp()));
-            isIncremental = base.timestamp() < store.getTimestamp() && canExtendChain(base.rowParts());
+            isIncremental = base.timestamp() < store.getTimestamp();
         }
-        baseRowParts = isIncremental && base != null ? base.rowParts() : List.of();
-        capture = store.beginCapture(!isIncremental);
+        policy = new ChainPolicy(isIncremental ? base : null);
+        capture = store.beginCapture(policy::needsFullCapture);
         buffer = new PartBuffer(capture.timestamp());
+        capture.tables().forEach(table -> tableWriters.add(new TableWriter(table, policy, buffer)));
+        tableWriters.sort(Comparator.comparing(TableWriter::hasOwnChain));
         for (LogCapture log : capture.logs()) {
             List<ChunkRun> runs = baseRuns.getOrDefault(log.log().getName(), List.of());
             logWriters.add(new LogWriter(log, runs, capture.timestamp(), buffer));
@@ -71,7 +70,7 @@ public final class CheckpointWriter implements AutoCloseable {
     }
 
     public boolean isComplete() {
-        return tableIndex == capture.tables().size() && logIndex == logWriters.size();
+        return tableIndex == tableWriters.size() && logIndex == logWriters.size();
     }
 
     /** Does about half a millisecond of work, and returns the parts, of about 1 MB each, that it completed. */
@@ -80,7 +79,7 @@ public final class CheckpointWriter implements AutoCloseable {
                 !isClosed && store.isMarkedAt(capture.timestamp()),
                 "the checkpoint at timestamp=%s was closed or superseded",
                 capture.timestamp());
-        if (tableIndex < capture.tables().size()) {
+        if (tableIndex < tableWriters.size()) {
             writeRowBlocks();
         } else if (logIndex < logWriters.size() && logWriters.get(logIndex).writeSlice()) {
             logIndex++;
@@ -99,16 +98,13 @@ public final class CheckpointWriter implements AutoCloseable {
                 "locator count=%s differs from part count=%s",
                 locators.size(),
                 buffer.getPartCount());
-        List<Part> rowParts = new ArrayList<>(baseRowParts);
-        for (int partIndex = 0; partIndex < rowPartCount; partIndex++) {
-            rowParts.add(buffer.describePart(partIndex, locators));
-        }
+        List<Part> rowParts = new ArrayList<>(policy.getSharedParts());
+        rowParts.addAll(buffer.describeParts(0, sharedPartCount, locators));
         return new CheckpointManifest(
                 capture.timestamp(),
                 range,
-                capture.tables().stream()
-                        .map(RowCapture::getSummary)
-                        .map(this::describeTable)
+                tableWriters.stream()
+                        .map(writer -> writer.describe(capture.timestamp(), locators))
                         .toList(),
                 rowParts,
                 logWriters.stream().map(writer -> writer.describe(locators)).toList(),
@@ -123,40 +119,17 @@ public final class CheckpointWriter implements AutoCloseable {
     }
 
     private void writeRowBlocks() {
-        for (int writtenBytes = 0;
-                writtenBytes < SLICE_BYTES && tableIndex < capture.tables().size(); ) {
-            RowCapture table = capture.tables().get(tableIndex);
-            TableCapture.Block block = table.readBlock();
-            if (block == null) {
-                table.close();
-                tableIndex++;
-            } else {
-                buffer.getWriter()
-                        .writeString(table.getSummary().name())
-                        .writeBoolean(block.isRemoval())
-                        .writeBytes(block.bytes());
-                writtenBytes += block.bytes().length;
+        for (int writtenBytes = 0; writtenBytes < SLICE_BYTES && tableIndex < tableWriters.size(); ) {
+            TableWriter table = tableWriters.get(tableIndex);
+            int sizeBytes = table.writeBlock();
+            writtenBytes += Math.max(MIN_BLOCK_COST_BYTES, sizeBytes);
+            tableIndex += sizeBytes < 0 ? 1 : 0;
+            if (!table.hasOwnChain()) {
+                sharedPartCount = buffer.getPartCount() + (buffer.isEmpty() ? 0 : 1);
             }
         }
-        if (buffer.isFull() || tableIndex == capture.tables().size()) {
+        if (tableIndex == tableWriters.size()) {
             buffer.seal();
-            rowPartCount = buffer.getPartCount();
         }
-    }
-
-    private CheckpointManifest.Table describeTable(RowCapture.Summary table) {
-        long fullTimestamp = table.isFull() ? capture.timestamp() : baseFullTimestamps.getOrDefault(table.name(), 0L);
-        return new CheckpointManifest.Table(
-                table.name(), table.layout(), table.isDeltaTable(), fullTimestamp, table.rowCount());
-    }
-
-    /** Bounds a restore to {@link #MAX_CHAIN_LENGTH} checkpoints and about twice the bytes of a full one. */
-    private static boolean canExtendChain(List<Part> parts) {
-        long balanceBytes = 0;
-        for (Part part : parts) {
-            balanceBytes += part.timestamp() == parts.getFirst().timestamp() ? part.sizeBytes() : -part.sizeBytes();
-        }
-        return balanceBytes > 0
-                && parts.stream().mapToLong(Part::timestamp).distinct().count() < MAX_CHAIN_LENGTH;
     }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Cuts one checkpoint's bytes into numbered parts, and remembers their sizes and checksums for the manifest. */
 final class PartBuffer {
@@ -51,6 +52,12 @@ final class PartBuffer {
         List<byte[]> result = sealedParts;
         sealedParts = new ArrayList<>();
         return result;
+    }
+
+    List<Part> describeParts(int fromIndex, int toIndex, List<byte[]> locators) {
+        return IntStream.range(fromIndex, toIndex)
+                .mapToObj(index -> describePart(index, locators))
+                .toList();
     }
 
     Part describePart(int partIndex, List<byte[]> locators) {

@@ -3,105 +3,153 @@ package dev.lockstep.state.checkpoint;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
+import dev.lockstep.state.RowBlock;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
-import java.util.Arrays;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /** Applies the row parts of one source shard to the tables of one target shard. */
 final class RowLoader {
+    private final StateStore store;
     private final ValuePool pool;
     private final ShardRange range;
+    private final int sourceShardCount;
     private final boolean isRescaled;
     private final ColumnCodec codec = new ColumnCodec();
-    private final Map<String, Target> targets = new HashMap<>();
+    private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
-
-    private record Target(BiConsumer<ByteReader, Boolean> blockLoader, long fullTimestamp) {}
+    private int[] rows = new int[0];
 
     RowLoader(StateStore store, ShardRange range, CheckpointManifest source, boolean isFirstSource) {
+        this.store = store;
         this.pool = store.getPool();
         this.range = range;
+        this.sourceShardCount = source.range().count();
         this.isRescaled = !source.range().equals(range);
-        for (CheckpointManifest.Table entry : source.tables()) {
-            BiConsumer<ByteReader, Boolean> blockLoader =
-                    openTable(store, entry, source.range().count());
+        for (Table entry : source.tables()) {
+            if (entry.isDeltaTable()) {
+                store.openDeltaTable(entry.name(), entry.layout());
+            } else {
+                store.openTable(entry.name(), entry.layout());
+            }
             boolean isLoaded = switch (entry.layout().partitioning().kind()) {
                 case HASHED -> true;
                 case REPLICATED -> isFirstSource;
                 case LOCAL -> range.contains(source.range().scatter(0));
             };
             if (isLoaded) {
-                targets.put(entry.name(), new Target(blockLoader, entry.fullTimestamp()));
+                loadedTables.put(entry.name(), entry);
             }
         }
+    }
+
+    /** Returns whether the target takes any rows of a table from this source. */
+    boolean isLoaded(Table entry) {
+        return loadedTables.containsKey(entry.name());
     }
 
     void loadPart(ByteReader reader, long partTimestamp) {
         while (reader.hasRemaining()) {
-            Target target = targets.get(reader.readString());
-            boolean isRemoval = reader.readBoolean();
-            ByteReader block = reader.readSlice(reader.readVarintAsInt());
-            if (target != null && partTimestamp >= target.fullTimestamp()) {
-                target.blockLoader().accept(block, isRemoval);
+            Table entry = loadedTables.get(reader.readString());
+            RowBlock block = RowBlock.readFrom(reader);
+            if (entry == null || partTimestamp < entry.fullTimestamp()) {
+                continue;
+            }
+            if (entry.isDeltaTable()) {
+                loadDeltaBlock(entry, block);
+            } else {
+                loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp());
             }
         }
     }
 
-    private BiConsumer<ByteReader, Boolean> openTable(
-            StateStore store, CheckpointManifest.Table entry, int sourceShardCount) {
-        int expectedRowCount =
-                (int) Math.min(Integer.MAX_VALUE, (long) entry.rowCount() * sourceShardCount / range.count());
-        if (!entry.isDeltaTable()) {
-            RowTable table = store.openTable(entry.name(), entry.layout());
-            table.reserveRows(expectedRowCount);
-            return (block, isRemoval) -> loadRows(decodeBlock(block, entry.layout(), isRemoval), table, isRemoval);
-        }
+    private void loadDeltaBlock(Table entry, RowBlock block) {
         DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
-        table.reserveRows(expectedRowCount);
-        return (block, isRemoval) -> {
-            Batch batch = decodeBlock(block, entry.layout(), isRemoval);
-            table.appendRows(batch.getColumns(), batch.getRowCount());
-        };
+        table.reserveRows(scaleRowCount(entry.storedRowCount()));
+        Batch batch = decodeBlock(block, entry.layout());
+        table.appendRows(batch.getColumns(), batch.getRowCount());
     }
 
-    private Batch decodeBlock(ByteReader block, TableLayout layout, boolean isRemoval) {
-        Batch batch = batchByWidth.computeIfAbsent(isRemoval ? layout.keyWidth() : layout.getWidth(), Batch::new);
-        batch.clear();
-        codec.decodeBatch(block, batch, pool);
+    private void loadRowBlock(Table entry, RowBlock block, boolean isFull) {
+        RowTable table = store.openTable(entry.name(), entry.layout());
+        table.reserveRows(scaleRowCount(entry.rowCount()));
+        Batch batch = decodeBlock(block, entry.layout());
+        if (rows.length < batch.getRowCount()) {
+            rows = new int[2 * batch.getRowCount()];
+        }
+        switch (block.kind()) {
+            case REMOVED_KEYS -> removeRows(table, batch);
+            case PATCHES -> {
+                findPatchedRows(table, batch);
+                setValues(table, batch, block);
+            }
+            case ROWS -> {
+                if (isFull && !isRescaled) {
+                    table.loadRows(batch.getColumns(), batch.getRowCount());
+                } else {
+                    table.findOrInsertAll(batch.getColumns(), batch.getRowCount(), rows);
+                    setValues(table, batch, block);
+                }
+            }
+        }
+    }
+
+    private int scaleRowCount(long sourceRowCount) {
+        return (int) Math.min(Integer.MAX_VALUE, sourceRowCount * sourceShardCount / range.count());
+    }
+
+    private Batch decodeBlock(RowBlock block, TableLayout layout) {
+        int width = block.kind().listColumns(layout, block.columnMask()).length;
+        Batch batch = batchByWidth.computeIfAbsent(width, Batch::new);
+        batch.ensureCapacity(block.rowCount());
+        ByteReader reader = new ByteReader(block.bytes());
+        for (long[] words : batch.getColumns()) {
+            codec.decode(reader, words, 0, block.rowCount(), pool);
+        }
+        batch.setRowCount(block.rowCount());
         if (isRescaled && layout.partitioning().kind() == Partitioning.Kind.HASHED) {
             keepOwnRows(batch, layout.partitioning());
         }
         return batch;
     }
 
-    private static void loadRows(Batch batch, RowTable table, boolean isRemoval) {
-        int[] rows = new int[batch.getRowCount()];
-        if (isRemoval) {
-            table.findAll(batch.getColumns(), rows.length, rows);
-            // Replicas may differ in rows that stand for nothing, so the other's checkpoint may lack a removed key.
-            int[] presentRows =
-                    Arrays.stream(rows).filter(row -> row != RowTable.ABSENT).toArray();
-            table.removeAll(presentRows, presentRows.length);
-        } else {
-            table.findOrInsertAll(batch.getColumns(), rows.length, rows);
-            setValues(table, rows, batch);
+    /** A key is absent if its row was inserted after the base, or if only the writer's replica had it. */
+    private void removeRows(RowTable table, Batch keys) {
+        table.findAll(keys.getColumns(), keys.getRowCount(), rows);
+        IntSet presentRows = new IntLinkedOpenHashSet(rows, 0, keys.getRowCount());
+        presentRows.remove(RowTable.ABSENT);
+        table.removeAll(presentRows.toIntArray(), presentRows.size());
+    }
+
+    private void findPatchedRows(RowTable table, Batch patches) {
+        table.findAll(patches.getColumns(), patches.getRowCount(), rows);
+        for (int index = 0; index < patches.getRowCount(); index++) {
+            if (rows[index] == RowTable.ABSENT) {
+                throw LockstepException.format(
+                        ErrorCode.DATA_CORRUPTED, "a checkpoint updates an absent row of table=%s", table.getName());
+            }
         }
     }
 
-    private static void setValues(RowTable table, int[] rows, Batch batch) {
+    private void setValues(RowTable table, Batch batch, RowBlock block) {
         TableLayout layout = table.getLayout();
+        int[] columns = block.kind().listColumns(layout, block.columnMask());
         boolean isAdditive = layout.partitioning().kind() == Partitioning.Kind.LOCAL;
-        for (int column = layout.keyWidth(); column < layout.getWidth(); column++) {
-            long[] words = batch.getColumn(column);
-            for (int index = 0; index < rows.length; index++) {
+        for (int position = layout.keyWidth(); position < columns.length; position++) {
+            int column = columns[position];
+            long[] words = batch.getColumn(position);
+            for (int index = 0; index < batch.getRowCount(); index++) {
                 long addend = isAdditive ? table.get(rows[index], column) : 0;
                 table.set(rows[index], column, Math.addExact(words[index], addend));
             }

@@ -39,7 +39,8 @@ public final class ChunkLog {
     /** The sequence limit at the start of each readable step that appended a chunk. */
     private final NavigableMap<Long, Long> sequenceLimitByTimestamp = new TreeMap<>();
 
-    private NavigableSet<Long> replacedSinceMark = new TreeSet<>();
+    private final NavigableSet<Long> replacedSinceMark = new TreeSet<>();
+    private final NavigableSet<Long> replacedBeforeMark = new TreeSet<>();
     private MissingChunks missingChunks = MissingChunks.NONE;
     private long firstSequence;
     private int emptyPrefixLength;
@@ -154,12 +155,17 @@ public final class ChunkLog {
         return address == 0 ? Chunk.EMPTY.sortKey() : Memory.getWord(address, SORT_KEY_WORD);
     }
 
-    /** Returns the sequence numbers that were replaced since the last call. */
+    /** Sets a checkpoint mark, and returns the sequence numbers that were replaced since the confirmed one. */
     public NavigableSet<Long> mark() {
-        NavigableSet<Long> replaced = replacedSinceMark;
-        replacedSinceMark = new TreeSet<>();
+        replacedBeforeMark.addAll(replacedSinceMark);
+        replacedSinceMark.clear();
         isMarked = true;
-        return replaced;
+        return new TreeSet<>(replacedBeforeMark);
+    }
+
+    /** Notes that the checkpoint of the last mark is complete. */
+    public void confirmMark() {
+        replacedBeforeMark.clear();
     }
 
     /** Starts a step, and frees the versions that no read at {@code horizon} or later needs. */

@@ -143,9 +143,7 @@ public final class HashIndex {
 
     /** Stores {@code row} unless a row under {@code hash} satisfies {@code predicate}; returns that row, or -1. */
     public int insertIfAbsent(int hash, int row, IntPredicate predicate) {
-        while (partitions[getDirectoryIndex(hash)].remainingCapacity <= 0) {
-            grow(hash);
-        }
+        ensureRoom(hash);
         Partition partition = partitions[getDirectoryIndex(hash)];
         for (int slot = getHomeSlot(hash, partition.depth); ; slot = getNextSlot(slot)) {
             long content = Memory.getWord(partition.address, slot);
@@ -157,6 +155,14 @@ public final class HashIndex {
             if (getHash(content) == hash && predicate.test(getRow(content))) {
                 return getRow(content);
             }
+        }
+    }
+
+    /** Stores the first {@code count} rows under their hashes, without looking for equal keys. */
+    public void insertAll(int[] hashes, int[] rows, int count) {
+        for (int index = 0; index < count; index++) {
+            ensureRoom(hashes[index]);
+            store(toContent(hashes[index], rows[index]));
         }
     }
 
@@ -249,6 +255,12 @@ public final class HashIndex {
         }
         Memory.putWord(partition.address, slot, content);
         partition.remainingCapacity--;
+    }
+
+    private void ensureRoom(int hash) {
+        while (partitions[getDirectoryIndex(hash)].remainingCapacity <= 0) {
+            grow(hash);
+        }
     }
 
     private void grow(int hash) {

@@ -39,6 +39,13 @@ public final class RowBits {
         }
     }
 
+    /** Removes the ids below {@code rowLimit} that {@code other} lacks. */
+    public void retainAll(RowBits other, int rowLimit) {
+        for (int index = 0; index <= rowLimit >>> WORD_SHIFT; index++) {
+            words[index] &= other.words[index];
+        }
+    }
+
     /** Returns the lowest id that is at least {@code fromRow}, or -1. */
     public int findNext(int fromRow) {
         long mask = -1L << fromRow;

@@ -86,6 +86,20 @@ public final class RowStorage {
         return row;
     }
 
+    /** Allocates {@code count} zeroed rows after all others, and sets their ids and addresses. */
+    public void appendRows(int count, int[] rows, long[] addresses) {
+        while (capacity - rowLimit < count) {
+            grow();
+        }
+        liveRows.ensureCapacity(rowLimit + count);
+        for (int index = 0; index < count; index++) {
+            rows[index] = rowLimit + index;
+            addresses[index] = getAddress(rowLimit + index);
+            liveRows.add(rowLimit + index);
+        }
+        rowLimit += count;
+    }
+
     /** Like {@link #allocateRow}, for a row that the caller overwrites. */
     public int allocateUninitializedRow() {
         if (freeRows.isEmpty()) {

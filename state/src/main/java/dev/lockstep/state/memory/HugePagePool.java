@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The process's reserve of huge pages that are already resident. The first touch of a huge page takes 0.1 ms at best,
  * but 5 to 16 ms when the kernel has to compact memory or a hypervisor has to supply it, so background threads take
- * that fault instead of a shard. The reserve grows with demand, so a process with little state keeps almost none.
+ * that fault instead of a shard. The reserve grows with demand, so a process with little state keeps almost none. A
+ * restore or a bulk load empties it, and then every processor takes faults.
  */
 final class HugePagePool {
-    private static final int MAX_RESERVE_COUNT = 32;
+    /** A thread often waits for the hypervisor, and a local cluster tells each process of only its share of the cores. */
+    private static final int THREAD_COUNT = 2 * Runtime.getRuntime().availableProcessors();
+
+    private static final int MAX_RESERVE_COUNT = Math.max(32, 12 * THREAD_COUNT);
     private static final int TAKEN_PAGES_PER_RESERVE_PAGE = 4;
-    private static final int THREAD_COUNT = 2;
 
     /** A moved page is a mapping of its own, and Linux allows a process 65,530 of them by default. */
     private static final int MAX_MOVED_PAGE_COUNT = 24_000;

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CheckpointTest {
     private static final ShardRange WHOLE = new ShardRange(0, 1);
     private static final int GROUP_COUNT = 3000;
+    private static final int LARGE_ROW_COUNT = 70_000;
 
     private final List<byte[]> blobs = new ArrayList<>();
     private final List<StateStore> stores = new ArrayList<>();
@@ -56,12 +57,15 @@ class CheckpointTest {
             List<Long> expectedChunks = readChunks(replicas.getFirst());
             replicas.get(1 - writerIndex).markCheckpoint();
             CheckpointWriter writer = new CheckpointWriter(replicas.get(writerIndex), WHOLE, base, new byte[] {7});
-            if (random.nextInt(8) == 0) {
+            if (random.nextInt(4) == 0) {
                 writer.writeSlice();
                 writer.close();
                 continue;
             }
             base = complete(writer, () -> runStep(replicas, random, 100));
+            if (random.nextBoolean()) {
+                replicas.get(random.nextInt(2)).confirmCheckpoint(base.timestamp());
+            }
             StateStore restored = restore(WHOLE, List.of(base));
 
             assertThat(readRows(restored)).isEqualTo(expectedRows);
@@ -93,6 +97,77 @@ class CheckpointTest {
 
         assertThat(partCounts).startsWith(2, 3).contains(1);
         assertThat(readRows(restore(WHOLE, List.of(manifest)))).isEqualTo(model.copyRows());
+    }
+
+    @Test
+    void writesOnlyChangedColumnsOfALargeTableAcrossAbandonedCheckpoints() {
+        StateStore store = createStore();
+        RowTable table = createLargeTable(store, "large");
+        CheckpointManifest base = writeCheckpoint(store, WHOLE, null);
+        store.confirmCheckpoint(base.timestamp());
+        for (int interval = 0; interval < 3; interval++) {
+            store.markCheckpoint();
+            store.beginStep(store.getTimestamp() + 1);
+            for (int row = interval; row < 3000; row += 3) {
+                table.set(row, 5, 1);
+            }
+            table.remove(table.findOrInsert(new long[] {LARGE_ROW_COUNT - 1}));
+            table.set(table.findOrInsert(new long[] {LARGE_ROW_COUNT - 1}), 2, interval);
+        }
+        int blobCount = blobs.size();
+
+        CheckpointManifest next = writeCheckpoint(store, WHOLE, base);
+
+        assertThat(blobs).hasSize(blobCount + 1);
+        assertThat(blobs.getLast().length).isLessThan(3 * 3000);
+        assertThat(sumColumns(restore(WHOLE, List.of(next)).findTable("large"))).isEqualTo(sumColumns(table));
+    }
+
+    @Test
+    void rewritesOnlyTheLargeTableWhoseIncrementsOutweighIt() {
+        StateStore store = createStore();
+        RowTable hot = createLargeTable(store, "hot");
+        createLargeTable(store, "cold");
+        CheckpointManifest first = writeCheckpoint(store, WHOLE, null);
+        CheckpointManifest manifest = first;
+        for (int round = 0; round < 4; round++) {
+            store.beginStep(store.getTimestamp() + 1);
+            for (int row = 0; row < LARGE_ROW_COUNT; row++) {
+                for (int column = 1; column <= 3; column++) {
+                    hot.set(row, column, hot.get(row, column) + 1);
+                }
+            }
+            manifest = writeCheckpoint(store, WHOLE, manifest);
+        }
+
+        assertThat(manifest.tables().getFirst().fullTimestamp()).isGreaterThan(first.timestamp());
+        assertThat(manifest.tables().getLast().fullTimestamp()).isEqualTo(first.timestamp());
+        StateStore restored = restore(WHOLE, List.of(manifest));
+        assertThat(sumColumns(restored.findTable("hot"))).isEqualTo(sumColumns(hot));
+        assertThat(sumColumns(restored.findTable("cold"))).isEqualTo(sumColumns(store.findTable("cold")));
+    }
+
+    @Test
+    void movesATableBetweenTheSharedChainAndItsOwnAsItGrowsAndShrinks() {
+        StateStore store = createStore();
+        RowTable table = store.openTable("t", TableLayout.of(1, 7));
+        CheckpointManifest manifest = null;
+        List<Boolean> hasOwnChain = new ArrayList<>();
+        for (int rowCount : new int[] {1000, LARGE_ROW_COUNT, LARGE_ROW_COUNT / 2 + 1, 1000, 1001}) {
+            store.beginStep(store.getTimestamp() + 1);
+            while (table.getRowCount() < rowCount) {
+                table.set(table.findOrInsert(new long[] {table.getRowCount()}), 1, store.getTimestamp());
+            }
+            while (table.getRowCount() > rowCount) {
+                table.remove(table.find(new long[] {table.getRowCount() - 1}));
+            }
+            manifest = writeCheckpoint(store, WHOLE, manifest);
+            hasOwnChain.add(!manifest.tables().getFirst().parts().isEmpty());
+            assertThat(sumColumns(restore(WHOLE, List.of(manifest)).findTable("t")))
+                    .isEqualTo(sumColumns(table));
+        }
+
+        assertThat(hasOwnChain).containsExactly(false, true, true, false, false);
     }
 
     @ParameterizedTest
@@ -180,6 +255,32 @@ class CheckpointTest {
         assertThatThrownBy(() -> restore(WHOLE, List.of(manifest))).hasMessageContaining("needs the manifests");
     }
 
+    private static RowTable createLargeTable(StateStore store, String name) {
+        store.beginStep(1);
+        RowTable table = store.openTable(name, TableLayout.of(1, 7));
+        table.allowPatches();
+        Random random = new Random(1);
+        for (long key = 0; key < LARGE_ROW_COUNT; key++) {
+            int row = table.findOrInsert(new long[] {key});
+            for (int column = 1; column <= 4; column++) {
+                table.set(row, column, random.nextInt());
+            }
+        }
+        return table;
+    }
+
+    /** Returns, for each column, the sum of its words' hashes with their keys. */
+    private static long[] sumColumns(RowTable table) {
+        long[] sums = new long[table.getLayout().getWidth()];
+        for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {
+            long keyHash = Hashing.combine(Hashing.SEED, table.get(row, 0));
+            for (int column = 0; column < sums.length; column++) {
+                sums[column] += Hashing.combine(keyHash, table.get(row, column));
+            }
+        }
+        return sums;
+    }
+
     private static boolean isCorruption(Throwable failure) {
         return failure instanceof LockstepException error && error.getCode() == ErrorCode.DATA_CORRUPTED;
     }
@@ -199,6 +300,7 @@ class CheckpointTest {
         for (StateStore store : replicas) {
             store.beginStep(store.getTimestamp() + 20_000);
             RowTable table = store.openTable("t", TableModel.LAYOUT);
+            table.allowPatches();
             changes.forEach(change -> change.applyTo(table, store.getPool()));
             changeChunks(store.openLog("log"), new Random(chunkSeed), 1 + changeCount / 200);
             store.getPool().sweep();

@@ -31,7 +31,7 @@ public final class Checkpointer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
     private static final Duration LOGGED_DURATION = Duration.ofSeconds(1);
 
-    /** After an abandoned attempt all rows are written, and a replica is probably waiting for them. */
+    /** After an abandoned attempt the increment is larger, and a replica is probably waiting for it. */
     private static final int RETRY_RATE_FACTOR = 3;
 
     /** What a checkpointer works with: the replica's generation and group, its shards and its history. */
@@ -157,6 +157,7 @@ public final class Checkpointer implements AutoCloseable {
         requestedBaseTimestamp = Math.max(requestedBaseTimestamp, timestamp);
         baseManifests = shardManifests;
         source.history.adoptCheckpoint(timestamp, histories);
+        source.threads.forEach(thread -> thread.runBeforeNextStep(shard -> shard.confirmCheckpoint(timestamp)));
     }
 
     /** Adopts {@code checkpoint} if it is new, of this generation, and not ahead of {@code completedTimestamp}. */

@@ -1,0 +1,83 @@
+package dev.lockstep.state.checkpoint;
+
+import dev.lockstep.state.TableSummary;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which tables a checkpoint writes in full. A chain is the parts of one full checkpoint and of the increments
+ * since. Each large table has its own, so one that rarely changes is rarely rewritten; the small tables share one.
+ */
+final class ChainPolicy {
+    private static final long MIN_LARGE_WORD_COUNT = 1 << 19;
+
+    /** A table keeps its own chain until it is this many times smaller, so that it does not change sides often. */
+    private static final int SHRINK_FACTOR = 4;
+
+    private static final int MAX_SHORT_CHAIN_LENGTH = 256;
+    private static final int EXTRA_LENGTH_PER_FULL_PART = 8;
+    private static final double MAX_DELTA_ROW_RATIO = 1.5;
+
+    private final Map<String, Table> baseTables = new HashMap<>();
+    private final List<Part> sharedParts;
+
+    /** @param base null if nothing can be extended */
+    ChainPolicy(@Nullable CheckpointManifest base) {
+        if (base != null) {
+            base.tables().forEach(table -> baseTables.put(table.name(), table));
+        }
+        sharedParts = base != null && canExtend(base.rowParts()) ? base.rowParts() : List.of();
+    }
+
+    /** Returns the parts of the small tables that the new checkpoint keeps. */
+    List<Part> getSharedParts() {
+        return sharedParts;
+    }
+
+    @Nullable
+    Table findBaseTable(String name) {
+        return baseTables.get(name);
+    }
+
+    boolean hasOwnChain(TableSummary table) {
+        Table base = baseTables.get(table.name());
+        long wordCount = (long) table.rowCount() * table.layout().getWidth();
+        return wordCount * (base == null || base.parts().isEmpty() ? 1 : SHRINK_FACTOR) >= MIN_LARGE_WORD_COUNT;
+    }
+
+    boolean needsFullCapture(TableSummary table) {
+        Table base = baseTables.get(table.name());
+        if (base == null || hasOwnChain(table) == base.parts().isEmpty()) {
+            return true;
+        }
+        if (base.parts().isEmpty()) {
+            return sharedParts.isEmpty();
+        }
+        // Appended rows supersede none, so a rewrite gains only what consolidation has removed in memory.
+        return table.isDeltaTable()
+                ? base.storedRowCount() > MAX_DELTA_ROW_RATIO * table.rowCount() || isTooLong(base.parts())
+                : !canExtend(base.parts());
+    }
+
+    /** Bounds a restore to about twice the bytes of a full checkpoint. */
+    private static boolean canExtend(List<Part> parts) {
+        long balanceBytes = 0;
+        for (Part part : parts) {
+            balanceBytes += part.timestamp() == parts.getFirst().timestamp() ? part.sizeBytes() : -part.sizeBytes();
+        }
+        return balanceBytes > 0 && !isTooLong(parts);
+    }
+
+    /** The limit grows with the table, so that large tables reach theirs rarely and not together. */
+    private static boolean isTooLong(List<Part> parts) {
+        long fullPartCount = parts.stream()
+                .filter(part -> part.timestamp() == parts.getFirst().timestamp())
+                .count();
+        return parts.stream().mapToLong(Part::timestamp).distinct().count()
+                >= MAX_SHORT_CHAIN_LENGTH + EXTRA_LENGTH_PER_FULL_PART * (fullPartCount - 1);
+    }
+}
