@@ -43,7 +43,11 @@ public final class Subscription implements RowCursor {
         rows = new Batch(layout.columns().size());
         events = new EventQueue(new RowFeedFormat(layout, encoder));
         FeedRequest request = new FeedRequest(
-                session.getUserName(), views, statement.afterTimestamp(), statement.minIntervalMillis());
+                session.getUserName(),
+                views,
+                statement.afterTimestamp(),
+                statement.minIntervalMillis(),
+                statement.isCursorResumable());
         events.openFeed(feeds, request, session.getWaiter());
     }
 

@@ -161,9 +161,13 @@ public final class Binder {
             views.add(new Statement.SubscribedView(view, filter == null ? null : bindRowFilter(view, filter)));
         }
         long minIntervalMillis = options.takeNonNegativeInteger("min_interval_ms", 0);
+        boolean isCursorResumable = options.takeBoolean("resumable");
         options.checkAllTaken();
         return new Statement.Subscribe(
-                views, new RowExpressionBinder(context).evaluateTimestamp(syntax.after(), "AFTER"), minIntervalMillis);
+                views,
+                new RowExpressionBinder(context).evaluateTimestamp(syntax.after(), "AFTER"),
+                minIntervalMillis,
+                isCursorResumable);
     }
 
     private Statement bindExplainView(@Nullable String viewName) {

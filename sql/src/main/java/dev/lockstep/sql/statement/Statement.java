@@ -87,7 +87,11 @@ public sealed interface Statement {
     record SubscribedView(CatalogView view, @Nullable Expression filter) {}
 
     /** A feed; {@code minIntervalMillis} is 0 unless timestamps are merged. */
-    record Subscribe(List<SubscribedView> views, @Nullable Long afterTimestamp, long minIntervalMillis)
+    record Subscribe(
+            List<SubscribedView> views,
+            @Nullable Long afterTimestamp,
+            long minIntervalMillis,
+            boolean isCursorResumable)
             implements Statement {}
 
     /** A cursor over a {@link Select} or a {@link Subscribe}. */

@@ -112,9 +112,10 @@ class BinderTest {
 
     @Test
     void bindsSubscriptionOptions() {
-        Statement.Subscribe subscribe = (Statement.Subscribe)
-                catalog.bind("SUBSCRIBE totals WITH (filter.totals = 'total > 5', min_interval_ms = 250) AFTER 9")
-                        .statement();
+        Statement.Subscribe subscribe = (Statement.Subscribe) catalog.bind(
+                        "SUBSCRIBE totals WITH (filter.totals = 'total > 5', min_interval_ms = 250, resumable = 'true') AFTER 9")
+                .statement();
+        assertThat(subscribe.isCursorResumable()).isTrue();
         assertThat(subscribe.afterTimestamp()).isEqualTo(9);
         assertThat(subscribe.minIntervalMillis()).isEqualTo(250);
         assertThat(Expressions.getReferencedColumns(subscribe.views().getFirst().filter()).stream())
