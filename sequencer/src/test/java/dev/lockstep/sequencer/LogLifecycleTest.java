@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +78,28 @@ class LogLifecycleTest {
                 cluster.getLeader().getNodes().stream().anyMatch(node -> node.state() == NodeStatus.State.DRAINED));
         leaving.kill();
 
+        assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
+    }
+
+    /** The command line polls by repeating the request. One pass of repair takes several polls here. */
+    @Test
+    void drainsALogNodeWhileTheRequestIsRepeated() {
+        TestCluster cluster = new TestCluster(1, 4);
+        List<CompletableFuture<BlobId>> writes = Stream.generate(
+                        () -> cluster.client.getLogClient().write(new byte[1], Lane.BULK))
+                .limit(3_000)
+                .toList();
+        List<BlobId> blobs = writes.stream().map(cluster::waitFor).toList();
+        assertThat(updateWorkerState(cluster, 0, blobs)).isTrue();
+        cluster.logMachines.forEach(machine -> machine.getDisk().setLatency(Duration.ofMillis(40)));
+        SimulatedNode leaving = cluster.logMachines.getFirst();
+
+        for (int pollCount = 0; pollCount < 40; pollCount++) {
+            cluster.waitFor(cluster.client.drainLogNode(leaving.getAddress()));
+            cluster.simulation.runFor(Duration.ofMillis(250));
+        }
+
+        assertThat(cluster.logNodes.get(leaving.getAddress()).isDrained()).isTrue();
         assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
     }
 

@@ -108,8 +108,14 @@ public final class Leadership {
                 getNodes());
     }
 
-    /** Retries if a concurrent membership change is committed first. */
+    /**
+     * Retries if a concurrent membership change is committed first. A repeated request keeps the view's version, because
+     * each new version restarts the repair on all log nodes.
+     */
     public CompletableFuture<Boolean> drainLogNode(Address node) {
+        if (state.getLogView().isDraining(node)) {
+            return completedFuture(true);
+        }
         return commitLogMembers(LogMembership.drainMember(state.getLogView(), node))
                 .thenCompose(isApplied -> isApplied ? completedFuture(true) : drainLogNode(node));
     }
