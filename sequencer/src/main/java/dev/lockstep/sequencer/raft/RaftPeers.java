@@ -34,6 +34,9 @@ final class RaftPeers implements Transport {
     private final Member local;
     private final Map<Member, Long> lastAppendMillis = new HashMap<>();
 
+    /** Whether a preferred member has asked for pre-votes during this member's current round of them. */
+    private boolean isYielding;
+
     RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local) {
         this.messenger = messenger;
         this.storage = storage;
@@ -49,6 +52,7 @@ final class RaftPeers implements Transport {
             return;
         }
         Body body = RaftModels.convertMessage(message);
+        isYielding &= !(body instanceof Candidacy);
         if (body instanceof Append append && isRedundant((Member) target, append)) {
             return;
         }
@@ -89,6 +93,14 @@ final class RaftPeers implements Transport {
             // MicroRaft ignores this term, so a member with the longest log but an old term would never be elected.
             node.toFollower(envelope.term());
         }
+        if (envelope.body() instanceof Candidacy candidacy
+                && envelope.term() > node.state().term()
+                && isPreferred(sender, candidacy)) {
+            isYielding = true;
+        } else if (isYielding && envelope.body().equals(new Ballot(true, true))) {
+            // Members that time out together would grant each other's pre-votes, and then split the vote.
+            return;
+        }
         node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
     }
 
@@ -118,6 +130,11 @@ final class RaftPeers implements Transport {
         }
         lastAppendMillis.put(target, nowMillis);
         return false;
+    }
+
+    private boolean isPreferred(Member sender, Candidacy candidacy) {
+        int order = candidacy.position().compareTo(storage.getLastPosition());
+        return order > 0 || (order == 0 && sender.index() < local.index());
     }
 
     private boolean isCurrent(Roster roster, int index) {
