@@ -88,7 +88,7 @@ public final class LogService {
         return disk.listFiles(IDENTITY_PREFIX)
                 .thenCompose(files -> {
                     if (files.isEmpty()) {
-                        return disk.replace(expectedName, new byte[0], Lane.BULK);
+                        return disk.replace(expectedName, List.of(), Lane.BULK);
                     }
                     if (!files.getFirst().name().equals(expectedName)) {
                         IllegalStateException mismatch = new IllegalStateException(

@@ -34,7 +34,7 @@ public record SequencerConfiguration(
 
     public static SequencerConfiguration createDefault(List<Address> members) {
         return new SequencerConfiguration(
-                members, null, 3, Duration.ofMillis(20), Duration.ofMinutes(10), Duration.ofSeconds(30), 10_000);
+                members, null, 3, Duration.ofMillis(20), Duration.ofMinutes(10), Duration.ofSeconds(30), 3_000);
     }
 
     public SequencerConfiguration withReplacedMember(@Nullable Address address) {

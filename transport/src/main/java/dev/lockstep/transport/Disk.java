@@ -31,7 +31,7 @@ public interface Disk {
     CompletableFuture<byte[]> read(String name, long offset, int length, Lane lane);
 
     /** Creates or replaces the file atomically and durably: after a crash it has either the old or the new content. */
-    CompletableFuture<Void> replace(String name, byte[] data, Lane lane);
+    CompletableFuture<Void> replace(String name, List<ByteBuffer> pieces, Lane lane);
 
     /** Deletes the file durably, if it exists, on the bulk lane. Its space becomes free gradually. */
     CompletableFuture<Void> delete(String name);

@@ -8,6 +8,7 @@ import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -119,6 +120,9 @@ final class Segment {
     void seal(Environment environment) {
         markSealed();
         byte[] index = BlobFormat.encodeIndex(List.copyOf(liveBlobs.values()));
-        environment.whenComplete(environment.getDisk().replace(getIndexName(), index, Lane.BULK), _ -> {}, _ -> {});
+        environment.whenComplete(
+                environment.getDisk().replace(getIndexName(), List.of(ByteBuffer.wrap(index)), Lane.BULK),
+                _ -> {},
+                _ -> {});
     }
 }

@@ -11,14 +11,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a sequencer's two files. Each is a sequence of frames and starts with a {@link Header}.
+ * The layout of a sequencer's two files. Each is a sequence of payloads, of which the first is a {@link Header}. In the
+ * log file all are {@link Frame}s. The snapshot file continues with a {@link SnapshotStart}, and then its chunks as they
+ * are, so that writing them copies nothing.
  *
  * <pre>
- * payload length (4 bytes) | CRC32C of the payload (4) | payload: one {@link Frame}
+ * payload length (4 bytes) | CRC32C of the payload (4) | payload
  * </pre>
  */
 final class RaftFileFormat {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     private static final int PREFIX_BYTES = 8;
     private static final RecordCodec<Frame> CODEC = RecordCodec.of(Frame.class);
@@ -35,48 +37,72 @@ final class RaftFileFormat {
     /** Removes the entries from {@code index} on. */
     record Truncation(long index) implements Frame {}
 
-    /** The only frame after the header of the snapshot file. */
-    record Snapshot(LogPosition position, List<byte[]> chunks) implements Frame {}
+    record SnapshotStart(LogPosition position, int chunkCount) implements Frame {}
+
+    record Snapshot(LogPosition position, List<byte[]> chunks) {}
 
     private RaftFileFormat() {}
 
-    static byte[] encodeFile(List<? extends Frame> frames) {
+    static List<ByteBuffer> encodeLog(List<? extends Frame> frames) {
         return encodeFrames(
                 Stream.concat(Stream.of(new Header(VERSION)), frames.stream()).toList());
     }
 
-    static byte[] encodeFrames(List<? extends Frame> frames) {
-        List<byte[]> payloads = frames.stream().map(CODEC::encode).toList();
-        ByteBuffer buffer = ByteBuffer.allocate(payloads.stream()
-                .mapToInt(payload -> PREFIX_BYTES + payload.length)
-                .sum());
-        payloads.forEach(payload -> buffer.putInt(payload.length)
-                .putInt(Hashing.computeChecksum(payload, 0, payload.length))
-                .put(payload));
-        return buffer.array();
+    static List<ByteBuffer> encodeFrames(List<? extends Frame> frames) {
+        List<ByteBuffer> pieces = new ArrayList<>();
+        frames.forEach(frame -> addPayload(CODEC.encode(frame), pieces));
+        return pieces;
     }
 
-    /** Returns the frames before the first torn or corrupt one. */
-    static List<Frame> decodeFile(byte[] file) {
-        List<Frame> frames = new ArrayList<>();
+    static List<ByteBuffer> encodeSnapshot(Snapshot snapshot) {
+        List<ByteBuffer> pieces = encodeLog(
+                List.of(new SnapshotStart(snapshot.position(), snapshot.chunks().size())));
+        snapshot.chunks().forEach(chunk -> addPayload(chunk, pieces));
+        return pieces;
+    }
+
+    /** Returns the frames after the header and before the first torn or corrupt one. */
+    static List<Frame> decodeLog(byte[] file) {
+        return decodePayloads(file).stream().map(CODEC::decode).toList();
+    }
+
+    /** Returns null if the file is empty or damaged. */
+    static @Nullable Snapshot decodeSnapshot(byte[] file) {
+        List<byte[]> payloads = decodePayloads(file);
+        return !payloads.isEmpty()
+                        && CODEC.decode(payloads.removeFirst()) instanceof SnapshotStart start
+                        && start.chunkCount() == payloads.size()
+                ? new Snapshot(start.position(), payloads)
+                : null;
+    }
+
+    private static void addPayload(byte[] payload, List<ByteBuffer> pieces) {
+        pieces.add(ByteBuffer.allocate(PREFIX_BYTES)
+                .putInt(payload.length)
+                .putInt(Hashing.computeChecksum(payload, 0, payload.length))
+                .flip());
+        pieces.add(ByteBuffer.wrap(payload));
+    }
+
+    /** Checks the header, and returns the intact payloads that follow it. */
+    private static List<byte[]> decodePayloads(byte[] file) {
+        List<byte[]> payloads = new ArrayList<>();
         ByteBuffer buffer = ByteBuffer.wrap(file);
         while (buffer.remaining() > PREFIX_BYTES) {
             int length = buffer.getInt();
             int checksum = buffer.getInt();
-            if (length <= 0 || length > buffer.remaining()) {
+            if (length <= 0
+                    || length > buffer.remaining()
+                    || Hashing.computeChecksum(file, buffer.position(), length) != checksum) {
                 break;
             }
-            byte[] payload = new byte[length];
-            buffer.get(payload);
-            if (Hashing.computeChecksum(payload, 0, payload.length) != checksum) {
-                break;
-            }
-            Frame frame = CODEC.decode(payload);
-            if (frame instanceof Header(int version)) {
-                checkState(version == VERSION, "formatVersion=%s of a sequencer file is not supported", version);
-            }
-            frames.add(frame);
+            payloads.add(new byte[length]);
+            buffer.get(payloads.getLast());
         }
-        return frames;
+        if (!payloads.isEmpty()) {
+            int version = ((Header) CODEC.decode(payloads.removeFirst())).formatVersion();
+            checkState(version == VERSION, "formatVersion=%s of a sequencer file is not supported", version);
+        }
+        return payloads;
     }
 }

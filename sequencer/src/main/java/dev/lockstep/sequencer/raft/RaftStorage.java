@@ -8,6 +8,7 @@ import dev.lockstep.sequencer.raft.RaftFileFormat.Frame;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Header;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Metadata;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
+import dev.lockstep.sequencer.raft.RaftFileFormat.SnapshotStart;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
@@ -66,14 +67,14 @@ final class RaftStorage {
 
     static CompletableFuture<RaftStorage> open(Environment environment) {
         RaftStorage storage = new RaftStorage(environment);
-        return storage.loadFile(SNAPSHOT_FILE)
-                .thenCompose(_ -> storage.loadFile(LOG_FILE))
-                .thenApply(_ -> {
-                    storage.discardUnreachableEntries();
-                    // What was read may not be durable yet, if only the process crashed.
-                    storage.recordChange();
-                    return storage;
-                });
+        return storage.readFile(SNAPSHOT_FILE).thenCombine(storage.readFile(LOG_FILE), (snapshotFile, logFile) -> {
+            storage.snapshot = RaftFileFormat.decodeSnapshot(snapshotFile);
+            RaftFileFormat.decodeLog(logFile).forEach(storage::replayFrame);
+            storage.discardUnreachableEntries();
+            // What was read may not be durable yet, if only the process crashed.
+            storage.recordChange();
+            return storage;
+        });
     }
 
     Metadata getMetadata() {
@@ -152,24 +153,22 @@ final class RaftStorage {
         environment.getScheduler().execute(this::runIdleActions);
     }
 
-    private CompletableFuture<Void> loadFile(String name) {
+    /** Returns no bytes if the file is absent. */
+    private CompletableFuture<byte[]> readFile(String name) {
         return disk.listFiles(name)
                 .thenCompose(files -> files.stream()
                         .filter(file -> file.name().equals(name))
                         .findFirst()
-                        .map(file -> disk.read(name, 0, Math.toIntExact(file.sizeBytes()), Lane.LIVE)
-                                .thenAccept(bytes ->
-                                        RaftFileFormat.decodeFile(bytes).forEach(this::replayFrame)))
-                        .orElse(completedFuture(null)));
+                        .map(file -> disk.read(name, 0, Math.toIntExact(file.sizeBytes()), Lane.LIVE))
+                        .orElse(completedFuture(new byte[0])));
     }
 
     private void replayFrame(Frame frame) {
         switch (frame) {
-            case Header _ -> {}
+            case Header _, SnapshotStart _ -> {}
             case Metadata stored -> metadata = stored;
             case Entry entry -> entries.put(entry.index(), entry);
             case Truncation(long index) -> entries.tailMap(index).clear();
-            case Snapshot stored -> snapshot = stored;
         }
     }
 
@@ -190,7 +189,7 @@ final class RaftStorage {
     private void writeSnapshot(boolean isInstalled) {
         Snapshot written = requireNonNull(snapshot);
         environment.whenComplete(
-                disk.replace(SNAPSHOT_FILE, RaftFileFormat.encodeFile(List.of(written)), Lane.BULK),
+                disk.replace(SNAPSHOT_FILE, RaftFileFormat.encodeSnapshot(written), Lane.BULK),
                 _ -> {
                     entries.headMap(written.position().index(), true).clear();
                     installingSnapshotCount -= isInstalled ? 1 : 0;
@@ -232,18 +231,22 @@ final class RaftStorage {
     }
 
     private CompletableFuture<Void> rewriteLog() {
-        byte[] file = RaftFileFormat.encodeFile(
+        List<ByteBuffer> file = RaftFileFormat.encodeLog(
                 Stream.concat(Stream.of(metadata), entries.values().stream()).toList());
-        logSizeBytes = file.length;
+        logSizeBytes = countBytes(file);
         return disk.replace(LOG_FILE, file, Lane.LIVE);
     }
 
     private CompletableFuture<Void> extendLog() {
-        byte[] frames = RaftFileFormat.encodeFrames(unwrittenFrames);
-        logSizeBytes += frames.length;
+        List<ByteBuffer> frames = RaftFileFormat.encodeFrames(unwrittenFrames);
+        long offset = logSizeBytes;
+        logSizeBytes += countBytes(frames);
         return CompletableFuture.allOf(
-                disk.append(LOG_FILE, logSizeBytes - frames.length, List.of(ByteBuffer.wrap(frames)), Lane.LIVE),
-                disk.sync(LOG_FILE, Lane.LIVE));
+                disk.append(LOG_FILE, offset, frames, Lane.LIVE), disk.sync(LOG_FILE, Lane.LIVE));
+    }
+
+    private static long countBytes(List<ByteBuffer> pieces) {
+        return pieces.stream().mapToLong(ByteBuffer::remaining).sum();
     }
 
     private void finishWrite(long writtenChangeCount, long startMillis) {

@@ -6,11 +6,13 @@ import com.google.common.collect.Iterators;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
 import dev.lockstep.transport.rpc.RecordCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -20,20 +22,31 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
-/** The retained timestamp records. They are kept compressed, and without their catalogs' bytes. */
+/**
+ * The retained timestamp records. They are kept compressed, and without their catalogs' bytes.
+ *
+ * <p>They are most of a snapshot, so each is encoded only once, into a page that all later snapshots share and that the
+ * record then refers to.
+ */
 final class RecordLog {
     private static final RecordCodec<TimestampRecord> CODEC = RecordCodec.of(TimestampRecord.class);
+    private static final int PAGE_RECORD_COUNT = 256;
+    private static final int FILTER_BUFFER_BYTES = 8 << 10;
     private static final int MAX_DECODED_RECORD_COUNT = 1_024;
 
     /** {@code oldestBlobMillis} is the creation uptime of the oldest blob that the record references. */
-    record StoredRecord(long timestamp, long uptimeMillis, long oldestBlobMillis, byte[] compressed) {}
+    record StoredRecord(long timestamp, long uptimeMillis, long oldestBlobMillis, ByteBuffer compressed) {}
 
     private final NavigableMap<Long, StoredRecord> records = new TreeMap<>();
     private final LinkedHashMap<Long, Map<String, List<SequencedEntry>>> decodedRecords =
             new LinkedHashMap<>(16, 0.75f, true);
+    private final NavigableMap<Long, byte[]> pagesByLastTimestamp = new TreeMap<>();
+    private final List<StoredRecord> unpagedRecords = new ArrayList<>();
+    private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
     private long truncatedTimestamp;
     private long sizeBytes;
 
@@ -50,8 +63,18 @@ final class RecordLog {
         return sizeBytes;
     }
 
-    List<StoredRecord> getStoredRecords() {
-        return List.copyOf(records.values());
+    /** Returns the encoded {@link RecordPage}s. The first may begin with truncated records. */
+    List<byte[]> encodePages() {
+        closePage();
+        return List.copyOf(pagesByLastTimestamp.values());
+    }
+
+    /** Adds the retained records of {@code page}, which was decoded from {@code encoded}. */
+    void addPage(RecordPage page, byte[] encoded) {
+        pagesByLastTimestamp.put(page.records().getLast().timestamp(), encoded);
+        page.records().stream()
+                .filter(stored -> stored.timestamp() > truncatedTimestamp)
+                .forEach(this::putRecord);
     }
 
     void appendRecord(TimestampRecord record, long uptimeMillis) {
@@ -60,13 +83,16 @@ final class RecordLog {
                 .mapToLong(chunk -> chunk.blob().createdUptimeMillis())
                 .min()
                 .orElse(Long.MAX_VALUE);
-        byte[] compressed = filterBytes(CODEC.encode(record), DeflaterInputStream::new);
-        addStoredRecord(new StoredRecord(record.timestamp(), uptimeMillis, oldestBlobMillis, compressed));
-    }
-
-    void addStoredRecord(StoredRecord stored) {
-        records.put(stored.timestamp(), stored);
-        sizeBytes += stored.compressed().length;
+        deflater.reset();
+        byte[] compressed = filterBytes(
+                ByteBuffer.wrap(CODEC.encode(record)),
+                input -> new DeflaterInputStream(input, deflater, FILTER_BUFFER_BYTES));
+        unpagedRecords.add(
+                new StoredRecord(record.timestamp(), uptimeMillis, oldestBlobMillis, ByteBuffer.wrap(compressed)));
+        putRecord(unpagedRecords.getLast());
+        if (unpagedRecords.size() == PAGE_RECORD_COUNT) {
+            closePage();
+        }
     }
 
     /** Returns, lazily, the retained records after {@code timestamp}. */
@@ -102,7 +128,22 @@ final class RecordLog {
             }
             oldest.remove();
             truncatedTimestamp = stored.timestamp();
-            sizeBytes -= stored.compressed().length;
+            sizeBytes -= stored.compressed().remaining();
+            pagesByLastTimestamp.headMap(truncatedTimestamp, true).clear();
+        }
+    }
+
+    private void closePage() {
+        if (!unpagedRecords.isEmpty()) {
+            byte[] encoded = SnapshotPart.CODEC.encode(new RecordPage(unpagedRecords));
+            unpagedRecords.clear();
+            addPage((RecordPage) SnapshotPart.CODEC.decode(encoded), encoded);
+        }
+    }
+
+    private void putRecord(StoredRecord stored) {
+        if (records.put(stored.timestamp(), stored) == null) {
+            sizeBytes += stored.compressed().remaining();
         }
     }
 
@@ -125,8 +166,9 @@ final class RecordLog {
         return CODEC.decode(filterBytes(stored.compressed(), InflaterInputStream::new));
     }
 
-    private static byte[] filterBytes(byte[] input, UnaryOperator<InputStream> filter) {
-        try (InputStream stream = filter.apply(new ByteArrayInputStream(input))) {
+    private static byte[] filterBytes(ByteBuffer input, UnaryOperator<InputStream> filter) {
+        try (InputStream stream = filter.apply(
+                new ByteArrayInputStream(input.array(), input.arrayOffset() + input.position(), input.remaining()))) {
             return stream.readAllBytes();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,11 +168,10 @@ public final class SequencerState implements ReplicatedStateMachine {
                 releasedBlobs,
                 sessions.getSessions()));
         parts.addAll(catalogs.getVersions());
-        Lists.partition(records.getStoredRecords(), SNAPSHOT_PAGE_SIZE)
-                .forEach(page -> parts.add(new RecordPage(page)));
         Lists.partition(producers.getStoredProducers(), SNAPSHOT_PAGE_SIZE)
                 .forEach(page -> parts.add(new ProducerPage(page)));
-        return parts.stream().map(SnapshotPart.CODEC::encode).toList();
+        return Stream.concat(parts.stream().map(SnapshotPart.CODEC::encode), records.encodePages().stream())
+                .toList();
     }
 
     @Override
@@ -180,7 +180,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             switch (SnapshotPart.CODEC.decode(chunk)) {
                 case Summary summary -> installSummary(summary);
                 case CatalogVersion version -> catalogs.addVersion(version);
-                case RecordPage page -> page.records().forEach(records::addStoredRecord);
+                case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
             }
         }

@@ -1,9 +1,11 @@
 package dev.lockstep.sequencer.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogMember;
@@ -22,42 +24,67 @@ import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.RecordCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RaftFileFormatTest {
-    private final byte[] file = RaftFileFormat.encodeFile(createFrames());
+    private final SequencerState state = new SequencerState();
+    private final byte[] logFile = concatenatePieces(RaftFileFormat.encodeLog(createFrames()));
+    private final byte[] snapshotFile = concatenatePieces(RaftFileFormat.encodeSnapshot(createSnapshot()));
 
     /** The codecs are derived from the records, so changing one of them changes the format. */
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
-        assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(file))
-                .isEqualTo("1:97574d7c");
+        assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
+                .isEqualTo("2:c77e955c");
     }
 
     @Test
     void readsAnIntactPrefixWhicheverByteIsCorrupt() {
-        for (int index = 0; index < file.length; index++) {
-            byte[] corrupt = file.clone();
-            corrupt[index] ^= 0x10;
+        int headerBytes = concatenatePieces(RaftFileFormat.encodeLog(List.of())).length;
+        for (int index = 0; index < logFile.length; index++) {
+            byte[] prefix =
+                    concatenatePieces(RaftFileFormat.encodeLog(RaftFileFormat.decodeLog(flipBit(logFile, index))));
 
-            byte[] prefix = RaftFileFormat.encodeFrames(RaftFileFormat.decodeFile(corrupt));
+            assertThat(prefix)
+                    .hasSizeLessThanOrEqualTo(Math.max(index, headerBytes))
+                    .isEqualTo(Arrays.copyOf(logFile, prefix.length));
+        }
+    }
 
-            assertThat(prefix).hasSizeLessThanOrEqualTo(index).isEqualTo(Arrays.copyOf(file, prefix.length));
+    @Test
+    void readsASnapshotOnlyIfNoByteIsCorrupt() {
+        Snapshot intact = requireNonNull(RaftFileFormat.decodeSnapshot(snapshotFile));
+
+        assertThat(concatenatePieces(RaftFileFormat.encodeSnapshot(intact))).isEqualTo(snapshotFile);
+        for (int index = 0; index < snapshotFile.length; index++) {
+            assertThat(RaftFileFormat.decodeSnapshot(flipBit(snapshotFile, index)))
+                    .isNull();
         }
     }
 
     @Test
     void refusesAnotherVersion() {
-        byte[] newer = RaftFileFormat.encodeFrames(List.of(new Header(RaftFileFormat.VERSION + 1)));
+        byte[] newer = concatenatePieces(RaftFileFormat.encodeFrames(List.of(new Header(RaftFileFormat.VERSION + 1))));
 
-        assertThatThrownBy(() -> RaftFileFormat.decodeFile(newer)).hasMessageContaining("is not supported");
+        assertThatThrownBy(() -> RaftFileFormat.decodeLog(newer)).hasMessageContaining("is not supported");
     }
 
-    /** Returns every kind of frame, with every kind of command and of snapshot part. */
-    private static List<Frame> createFrames() {
+    private static byte[] concatenatePieces(List<ByteBuffer> pieces) {
+        return Bytes.concat(pieces.stream().map(ByteBuffer::array).toArray(byte[][]::new));
+    }
+
+    private static byte[] flipBit(byte[] file, int index) {
+        byte[] corrupt = file.clone();
+        corrupt[index] ^= 0x10;
+        return corrupt;
+    }
+
+    /** Returns every kind of frame of a log file, with every kind of command, and applies the commands. */
+    private List<Frame> createFrames() {
         Address address = new Address("host", 1);
         BlobId blob = new BlobId(2, 3);
         InputEntry input = new InputEntry("producer", 1, 4, 0, List.of(new BlobSlice(blob, 5, 6)));
@@ -68,7 +95,6 @@ class RaftFileFormatTest {
                 new Command.UpdateWorkerState(0, new byte[] {9}, 10, List.of(blob), List.of(new BlobId(11, 12))),
                 new Command.CommitTimestamp(
                         13, submissions, new CatalogChange(14, 0, new byte[] {15}, true), true, 16));
-        SequencerState state = new SequencerState();
         List<Frame> frames = new ArrayList<>();
         frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false));
         for (Command command : commands) {
@@ -76,13 +102,16 @@ class RaftFileFormatTest {
             frames.add(new Entry(frames.size(), 17, Command.CODEC.encode(command)));
         }
         frames.add(new Truncation(18));
+        return frames;
+    }
+
+    private Snapshot createSnapshot() {
         // The page of compressed records is left out, because its bytes depend on the compression library.
         List<byte[]> chunks = new ArrayList<>(state.takeSnapshot());
         chunks.set(
-                2,
+                chunks.size() - 1,
                 RecordCodec.of(TimestampRecord.class)
                         .encode(state.readRecords(0, 1).getFirst()));
-        frames.add(new Snapshot(new LogPosition(17, 3), chunks));
-        return frames;
+        return new Snapshot(new LogPosition(17, 3), chunks);
     }
 }

@@ -34,7 +34,7 @@ final class FileDisk implements Disk, Closeable {
     private final class LaneQueues {
         final ThreadPoolExecutor readThreads;
         final ThreadPoolExecutor writeThread;
-        final LaneWriter writer = new LaneWriter(directory);
+        final LaneWriter writer = new LaneWriter(directory, reclaimer);
 
         /** Confined to the write thread. */
         private final List<Runnable> completions = new ArrayList<>();
@@ -103,16 +103,16 @@ final class FileDisk implements Disk, Closeable {
     }
 
     @Override
-    public CompletableFuture<Void> replace(String name, byte[] data, Lane lane) {
+    public CompletableFuture<Void> replace(String name, List<ByteBuffer> pieces, Lane lane) {
         Path path = directory.getPath(name);
         Path temporaryPath = directory.getTemporaryPath(name);
-        return getQueues(lane).submitCommand(false, writer -> writer.replaceFile(path, temporaryPath, data));
+        return getQueues(lane).submitCommand(false, writer -> writer.replaceFile(path, temporaryPath, pieces));
     }
 
     @Override
     public CompletableFuture<Void> delete(String name) {
         Path path = directory.getPath(name);
-        return bulk.submitCommand(false, writer -> writer.deleteFile(path, reclaimer));
+        return bulk.submitCommand(false, writer -> writer.deleteFile(path));
     }
 
     @Override

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** The blocking modifications of one lane, on one thread. The file of the last append stays open. */
 final class LaneWriter implements Closeable {
     private final DataDirectory directory;
+    private final SpaceReclaimer reclaimer;
     private @Nullable AppendFile current;
 
-    LaneWriter(DataDirectory directory) {
+    LaneWriter(DataDirectory directory, SpaceReclaimer reclaimer) {
+        this.reclaimer = reclaimer;
         this.directory = directory;
     }
 
@@ -44,24 +46,27 @@ final class LaneWriter implements Closeable {
         directory.syncEntries();
     }
 
-    void replaceFile(Path path, Path temporaryPath, byte[] data) throws IOException {
+    void replaceFile(Path path, Path temporaryPath, List<ByteBuffer> pieces) throws IOException {
         closeFile(path);
         try (AppendFile temporary = new AppendFile(directory, temporaryPath, 0)) {
-            temporary.appendPieces(List.of(ByteBuffer.wrap(data)));
+            temporary.appendPieces(pieces);
             temporary.finishContent();
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+            reclaimer.unlinkFile(path, () -> {
+                Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+                directory.syncEntries();
+            });
         } finally {
             Files.deleteIfExists(temporaryPath);
         }
-        directory.syncEntries();
     }
 
-    void deleteFile(Path path, SpaceReclaimer reclaimer) throws IOException {
+    void deleteFile(Path path) throws IOException {
         closeFile(path);
-        if (Files.exists(path)) {
-            reclaimer.deleteFile(path);
-            directory.syncEntries();
-        }
+        reclaimer.unlinkFile(path, () -> {
+            if (Files.deleteIfExists(path)) {
+                directory.syncEntries();
+            }
+        });
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.lockstep.transport.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutorService;
@@ -14,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the space of deleted files in small steps. A file system that is mounted with {@code discard} sends the device
+ * Frees the space of deleted and replaced files in small steps. A file system that is mounted with {@code discard} sends the device
  * one request for all the freed blocks, behind which every fsync waits.
  */
 final class SpaceReclaimer implements Closeable {
@@ -24,19 +23,24 @@ final class SpaceReclaimer implements Closeable {
     /** Each waiting file holds a descriptor. Beyond this count, a file is freed at once. */
     private static final int MAX_WAITING_FILE_COUNT = 256;
 
+    /** Removes a file's directory entry durably. */
+    interface Unlinking {
+        void run() throws IOException;
+    }
+
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("disk-reclaim").daemon().factory());
     private final Semaphore descriptors = new Semaphore(MAX_WAITING_FILE_COUNT);
 
-    /** Unlinks {@code path} now, and shortens the file in the background. */
-    void deleteFile(Path path) throws IOException {
-        if (Files.size(path) <= STEP_BYTES || descriptors.availablePermits() == 0) {
-            Files.delete(path);
+    /** Runs {@code unlinking} for {@code path}, which may be absent, and then shortens the file in the background. */
+    void unlinkFile(Path path, Unlinking unlinking) throws IOException {
+        if (path.toFile().length() <= STEP_BYTES || descriptors.availablePermits() == 0) {
+            unlinking.run();
             return;
         }
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
         try {
-            Files.delete(path);
+            unlinking.run();
         } catch (IOException failure) {
             channel.close();
             throw failure;

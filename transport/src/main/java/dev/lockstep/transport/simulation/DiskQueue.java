@@ -38,10 +38,8 @@ final class DiskQueue implements Disk {
 
     @Override
     public CompletableFuture<Void> append(String name, long offset, List<ByteBuffer> pieces, Lane lane) {
-        ByteBuffer data = ByteBuffer.allocate(
-                pieces.stream().mapToInt(ByteBuffer::remaining).sum());
-        pieces.forEach(piece -> data.put(piece.duplicate()));
-        return submitCommand(name, () -> disk.write(name, offset, data.array()));
+        byte[] data = concatenatePieces(pieces);
+        return submitCommand(name, () -> disk.write(name, offset, data));
     }
 
     @Override
@@ -55,7 +53,8 @@ final class DiskQueue implements Disk {
     }
 
     @Override
-    public CompletableFuture<Void> replace(String name, byte[] data, Lane lane) {
+    public CompletableFuture<Void> replace(String name, List<ByteBuffer> pieces, Lane lane) {
+        byte[] data = concatenatePieces(pieces);
         return submitCommand(name, () -> disk.replace(name, data));
     }
 
@@ -72,6 +71,13 @@ final class DiskQueue implements Disk {
     @Override
     public long getFreeBytes() {
         return disk.getFreeBytes();
+    }
+
+    private static byte[] concatenatePieces(List<ByteBuffer> pieces) {
+        ByteBuffer data = ByteBuffer.allocate(
+                pieces.stream().mapToInt(ByteBuffer::remaining).sum());
+        pieces.forEach(piece -> data.put(piece.duplicate()));
+        return data.array();
     }
 
     private CompletableFuture<Void> submitCommand(String name, Command command) {

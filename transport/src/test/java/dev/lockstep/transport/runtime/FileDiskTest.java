@@ -41,7 +41,7 @@ class FileDiskTest {
     void appliesModificationsOfOneFileInCallOrder() {
         runOperation(disk -> {
             appendBytes(disk, "file", 0, new byte[] {9, 9, 9, 9, 9, 9});
-            disk.replace("file", new byte[] {1, 2}, Lane.LIVE);
+            disk.replace("file", List.of(ByteBuffer.wrap(new byte[] {1, 2})), Lane.LIVE);
             appendBytes(disk, "file", 2, new byte[] {3, 4, 5});
             return disk.sync("file", Lane.LIVE);
         });
@@ -77,9 +77,10 @@ class FileDiskTest {
 
     @Test
     void listsReplacedFilesWithTheirExactSizeAndOmitsDeletedOnes() {
-        runOperation(disk -> disk.replace("file-1", new byte[9_000_000], Lane.BULK));
-        runOperation(disk -> disk.replace("file-2", new byte[5], Lane.BULK));
-        runOperation(disk -> disk.replace("file-3", new byte[0], Lane.BULK));
+        runOperation(disk -> disk.replace("file-1", List.of(ByteBuffer.allocate(9_000_000)), Lane.BULK));
+        runOperation(disk -> disk.replace("file-2", List.of(ByteBuffer.allocate(9_000_000)), Lane.BULK));
+        runOperation(disk -> disk.replace("file-2", List.of(ByteBuffer.allocate(5)), Lane.BULK));
+        runOperation(disk -> disk.replace("file-3", List.of(), Lane.BULK));
         runOperation(disk -> disk.delete("file-1"));
         runOperation(disk -> disk.delete("file-4"));
 
