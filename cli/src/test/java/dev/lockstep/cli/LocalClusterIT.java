@@ -4,6 +4,7 @@ import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,7 +14,10 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,9 +30,14 @@ final class LocalClusterIT {
     @TempDir
     private Path directory;
 
+    private List<URI> gatewayUrls;
+
     @BeforeEach
     void startCluster() throws Exception {
-        runClusterCommand("start --workers 4");
+        runClusterCommand("start --workers 4 --node-option checkpoint-interval=1s");
+        gatewayUrls = listNodes("gateway").stream()
+                .map(node -> URI.create(node.get("sql_url").asText()))
+                .toList();
         execute(0, """
             CREATE TABLE entries (id integer PRIMARY KEY, amount numeric(10,2) NOT NULL);
             CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM entries;
@@ -61,21 +70,42 @@ final class LocalClusterIT {
         sendSignal("CONT", pid);
 
         runClusterCommand("drain worker-3");
-        execute(1, "UPDATE entries SET amount = amount + 8 WHERE id = 2");
         assertThat(listNodes("worker")).hasSize(3);
+
+        execute(0, "UPDATE entries SET amount = 1 WHERE id = 8");
+        long pastTimestamp =
+                Long.parseLong(queryValue(0, "INSERT INTO entries VALUES (4, 0); SHOW last_commit_timestamp"));
+        execute(1, "UPDATE entries SET amount = amount + 8 WHERE id = 2; UPDATE entries SET amount = 1 WHERE id = 9");
+        long lastTimestamp =
+                Long.parseLong(queryValue(1, "DELETE FROM entries WHERE id = 4; SHOW last_commit_timestamp"));
+        while (getStatus().get("checkpoint_timestamp").asLong() < lastTimestamp) {
+            Thread.sleep(Duration.ofMillis(500));
+        }
 
         runClusterCommand("stop");
         assertThat(listNodes("log")).allMatch(node -> node.get("state").asText().equals("stopped"));
         runClusterCommand("start");
         assertThat(queryTotal(0)).isEqualTo("15.25");
+        // The filter would divide by zero for the current total.
+        assertThat(Stream.of(
+                        "amount FROM total WHERE 1 / (amount - 15.25) < 0",
+                        "count(*) || ' ' || sum(amount) FROM entries",
+                        "amount FROM entries WHERE id = 2",
+                        "string_agg(key, ', ') FROM lockstep.missed_updates"))
+                .map(query -> queryValue(1, "SELECT " + query + " AS OF " + pastTimestamp))
+                .containsExactly("7.25", "4 7.25", "2.00", "id = 8");
     }
 
     private void runClusterCommand(String arguments) throws IOException, InterruptedException {
         CHECKOUT.run("cluster " + arguments + " --data-directory " + directory);
     }
 
+    private JsonNode getStatus() throws IOException, InterruptedException {
+        return CHECKOUT.runForJson("cluster status --data-directory " + directory);
+    }
+
     private List<JsonNode> listNodes(String role) throws IOException, InterruptedException {
-        return CHECKOUT.runForJson("cluster status --data-directory " + directory)
+        return getStatus()
                 .get("nodes")
                 .valueStream()
                 .filter(node -> node.get("role").asText().equals(role))
@@ -89,16 +119,24 @@ final class LocalClusterIT {
     }
 
     private String queryTotal(int gatewayIndex) throws Exception {
+        return queryValue(gatewayIndex, "SELECT amount FROM total");
+    }
+
+    /** Runs the statements of {@code sql} one by one, and returns the first value of the last one's result. */
+    private String queryValue(int gatewayIndex, String sql) throws Exception {
         try (Connection connection = connect(gatewayIndex);
-                ResultSet rows = connection.createStatement().executeQuery("SELECT amount FROM total")) {
+                Statement statement = connection.createStatement()) {
+            for (String part : Splitter.on(';').split(sql)) {
+                statement.execute(part);
+            }
+            ResultSet rows = statement.getResultSet();
             assertThat(rows.next()).isTrue();
             return rows.getString(1);
         }
     }
 
-    private Connection connect(int gatewayIndex) throws IOException, InterruptedException, SQLException {
-        URI url =
-                URI.create(listNodes("gateway").get(gatewayIndex).get("sql_url").asText());
+    private Connection connect(int gatewayIndex) throws SQLException {
+        URI url = gatewayUrls.get(gatewayIndex);
         String[] credentials = url.getUserInfo().split(":", 2);
         return DriverManager.getConnection(
                 "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()),

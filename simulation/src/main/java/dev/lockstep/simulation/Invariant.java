@@ -15,6 +15,9 @@ public enum Invariant {
     BLOB_INTEGRITY,
     /** A strict read is not older than anything that any client had seen when the read started. */
     STRICT_READ_FRESHNESS,
+
+    /** {@code AS OF} works for the last 60 s, whatever has been restarted. */
+    AS_OF_WINDOW,
     /** A minority of wrong clocks does not move the timestamps ahead of the true time. */
     MEDIAN_CLOCK,
     /** Each catalog version has one value, and exactly one compare-and-set reports having written it. */

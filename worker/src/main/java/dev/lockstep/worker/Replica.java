@@ -1,6 +1,7 @@
 package dev.lockstep.worker;
 
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -249,7 +250,7 @@ final class Replica {
         if (next.catalog() != null || isBackfilling) {
             catalogChangeTimestamp = next.timestamp();
         }
-        if (next.catalog() == null || !isBeingReplaced()) {
+        if (next.catalog() == null || mayApply(next.catalog())) {
             driver.startStep(inputs.takeInput());
         }
     }
@@ -260,7 +261,14 @@ final class Replica {
         }
     }
 
-    /** Only one layout may apply a catalog change; the coordinator sees it in the status, and abandons the other. */
+    /**
+     * Only one layout may apply a catalog change: the coordinator abandons a pending one unless it has already taken over.
+     * A replica knows of any layout that was pending when the change was committed before it decides.
+     */
+    private boolean mayApply(StoredCatalog change) {
+        return topology.version() >= change.workerStateVersion() && !isBeingReplaced();
+    }
+
     private boolean isBeingReplaced() {
         Layout retiring = topology.retiring();
         return topology.isServing(layout.generation())

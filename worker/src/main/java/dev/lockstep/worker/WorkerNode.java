@@ -21,6 +21,7 @@ import dev.lockstep.worker.output.Subscription;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ReadService;
 import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.replay.ReplayService;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.status.HeartbeatRelay;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
@@ -45,6 +46,7 @@ public final class WorkerNode {
     private final WorkerContext context;
     private final Messenger messenger;
     private final NodeDescriptor descriptor;
+    private final ReplayService replays;
     private final Map<Long, Replica> replicas = new TreeMap<>();
     private Topology topology = Topology.INITIAL;
 
@@ -62,6 +64,8 @@ public final class WorkerNode {
                 new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
                 configuration,
                 new ArrayDeque<>());
+        this.replays =
+                new ReplayService(messenger, sequencers, configuration.memoryBudget(), configuration.threadCount());
         new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
         registerMessageHandlers();
         registerRequestHandlers();
@@ -78,7 +82,6 @@ public final class WorkerNode {
                 descriptor.machine(),
                 configuration.threadCount(),
                 configuration.isSpare(),
-                topology.version(),
                 budget.getResidentBytes() + budget.getSpilledBytes(),
                 replicas.values().stream().map(Replica::getStatus).toList());
     }
@@ -86,6 +89,7 @@ public final class WorkerNode {
     /** Frees the native memory of a simulated worker that has been killed. No thread of the worker may still run. */
     public void freeState() {
         replicas.values().forEach(Replica::freeState);
+        replays.freeState();
     }
 
     private void registerMessageHandlers() {
@@ -150,8 +154,8 @@ public final class WorkerNode {
         Replica replica =
                 getRunningReplica(request.generation(), _ -> request.range().head());
         Layout layout = replica.getLayout();
-        CompletableFuture<HistoryPage> localPage =
-                replica.getHistory().read(request.selection(), request.afterTimestamp(), request.getShareBytes(1));
+        CompletableFuture<HistoryPage> localPage = replica.getHistory()
+                .read(request.selection(), request.afterTimestamp(), request.getShareBytes(1), request.isForFeed());
         return request.gatherPages(
                 context.caller(), layout, request.range().splitTail(layout.getGroupCount()), List.of(localPage));
     }

@@ -142,17 +142,14 @@ final class BankClient {
         return submitTransaction(builder, List.of());
     }
 
-    /** Returns the weights of a relation's first two columns, which must be integers, at the published timestamp. */
+    /** Returns the weights of a relation's key and value column, which must be integers, at the published timestamp. */
     CompletableFuture<Map<List<Long>, Long>> scanPairs(String name) {
-        ReadRequest request = new ReadRequest(
-                catalog.getRelation(name).id(),
-                getPublishedTimestamp(),
-                Expressions.TRUE,
-                List.of(0, 1),
-                ReadRequest.START);
-        Map<List<Long>, Long> rows = new HashMap<>();
-        return collectScan(workers.startScan(request, OptionalLong.empty()), rows)
-                .thenApply(_ -> rows);
+        return collectPairs(workers.startScan(createPairRequest(name, getPublishedTimestamp()), OptionalLong.empty()));
+    }
+
+    /** Returns the same for a table as the workers rebuild it from an older checkpoint. */
+    CompletableFuture<Map<List<Long>, Long>> replayPairs(String name, long timestamp) {
+        return collectPairs(workers.startReplayScan(createPairRequest(name, timestamp), OptionalLong.empty()));
     }
 
     void stopTraffic() {
@@ -176,6 +173,22 @@ final class BankClient {
         Map<Long, Long> expected = new TreeMap<>();
         acknowledged.values().forEach(increments -> addIncrements(expected, increments));
         return scanPairs("branches").thenAccept(rows -> assertThat(rows).isEqualTo(toRows(expected)));
+    }
+
+    private ReadRequest createPairRequest(String name, long timestamp) {
+        // An account's balance follows its branch.
+        int valueColumn = name.equals("accounts") ? 2 : 1;
+        return new ReadRequest(
+                catalog.getRelation(name).id(),
+                timestamp,
+                Expressions.TRUE,
+                List.of(0, valueColumn),
+                ReadRequest.START);
+    }
+
+    private CompletableFuture<Map<List<Long>, Long>> collectPairs(CompletableFuture<ScanResult> scan) {
+        Map<List<Long>, Long> rows = new HashMap<>();
+        return collectScan(scan, rows).thenApply(_ -> rows);
     }
 
     private CompletableFuture<Void> collectScan(CompletableFuture<ScanResult> scan, Map<List<Long>, Long> rows) {

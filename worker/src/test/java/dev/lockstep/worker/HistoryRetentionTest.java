@@ -33,6 +33,9 @@ class HistoryRetentionTest {
         assertExpired();
         cluster.runForSeconds(20);
         assertExpired();
+        assertThat(cluster.waitFor(workers.readStoredHistory(ViewSelection.ofViews(briefView), cursor, 1 << 20)))
+                .as("the history that AS OF needs")
+                .anyMatch(completed -> !completed.deltas().isEmpty());
         cluster.verifyResults();
     }
 

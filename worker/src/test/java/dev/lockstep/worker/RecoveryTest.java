@@ -1,6 +1,7 @@
 package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.simulation.SimulatedNetwork;
@@ -8,6 +9,9 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +101,42 @@ class RecoveryTest {
             cluster.runForSeconds(20);
             assertThat(cluster.getStatus().isServing()).isTrue();
             cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void mergesGroupsWhenFewerWorkersThanGroupsRemain() {
+        try (TestCluster cluster = new TestCluster(10, 8)) {
+            cluster.runForSeconds(7);
+            List<SimulatedNode> killed = cluster.getWorkers().subList(0, 5);
+            killed.forEach(SimulatedNode::kill);
+            cluster.waitUntil(status -> status.groupCount() == 2 && status.isServing());
+            long timestamp = cluster.getClient().getPublishedTimestamp();
+            cluster.runForSeconds(5);
+            assertThat(cluster.getClient().getPublishedTimestamp()).isGreaterThan(timestamp);
+
+            killed.forEach(SimulatedNode::start);
+            cluster.waitUntil(status -> status.groupCount() == 4);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void rebuildsTableThroughoutReadableWindowAndReleasesOlderCheckpoints() {
+        try (TestCluster cluster = new TestCluster(11, 2)) {
+            BankClient client = cluster.getClient();
+            NavigableMap<Long, Map<List<Long>, Long>> expectedRows = new TreeMap<>();
+            for (int round = 0; round < 3; round++) {
+                expectedRows.put(client.getPublishedTimestamp(), cluster.waitFor(client.scanPairs("accounts")));
+                cluster.runForSeconds(55);
+                cluster.getWorkers().forEach(SimulatedNode::kill);
+                cluster.getWorkers().forEach(SimulatedNode::start);
+                cluster.runForSeconds(4);
+                assertThat(cluster.waitFor(client.replayPairs("accounts", expectedRows.lastKey())))
+                        .isEqualTo(expectedRows.lastEntry().getValue());
+            }
+            assertThatThrownBy(() -> cluster.waitFor(client.replayPairs("accounts", expectedRows.firstKey())))
+                    .hasMessageContaining("older than the oldest checkpoint");
         }
     }
 

@@ -2,8 +2,6 @@ package dev.lockstep.dataflow.read;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
@@ -63,10 +61,8 @@ final class PageBuilder implements AutoCloseable {
         selector.close();
     }
 
-    ReadPage build(long nextPosition, List<ViewError> errors, ColumnCodec codec) {
-        ByteWriter writer = new ByteWriter();
-        codec.encodeBatch(output, pool, writer);
-        return new ReadPage(output.getRowCount(), writer.toByteArray(), nextPosition, errors);
+    ReadPage build(long nextPosition, List<ViewError> errors) {
+        return ReadPage.of(output, pool, nextPosition, errors);
     }
 
     private void addRow(Batch rows, int row) {

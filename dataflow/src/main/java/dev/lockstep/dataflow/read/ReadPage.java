@@ -19,6 +19,12 @@ import java.util.List;
 public record ReadPage(int rowCount, byte[] rows, long nextPosition, List<ViewError> errors) {
     public static final long END = -1;
 
+    public static ReadPage of(Batch rows, ValuePool pool, long nextPosition, List<ViewError> errors) {
+        ByteWriter writer = new ByteWriter();
+        new ColumnCodec().encodeBatch(rows, pool, writer);
+        return new ReadPage(rows.getRowCount(), writer.toByteArray(), nextPosition, errors);
+    }
+
     public boolean isLast() {
         return nextPosition == END;
     }

@@ -1,7 +1,6 @@
 package dev.lockstep.dataflow.read;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -36,7 +35,6 @@ public final class ShardReader {
     private final StateStore store;
     private final BaseTables tables;
     private final SnapshotCache snapshots;
-    private final ColumnCodec codec = new ColumnCodec();
     private final Map<Integer, NavigableMap<Long, ViewSource>> sourcesByView = new HashMap<>();
     private final NavigableMap<Long, List<ViewError>> errorsByTimestamp = new TreeMap<>(Map.of(0L, List.of()));
 
@@ -151,7 +149,7 @@ public final class ShardReader {
     private ReadPage buildPage(ReadRequest request, long scanRowCount, ToLongFunction<PageBuilder> filler) {
         try (PageBuilder page = new PageBuilder(request, scanRowCount, store.getPool())) {
             long nextPosition = filler.applyAsLong(page);
-            return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of(), codec);
+            return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of());
         }
     }
 

@@ -23,6 +23,11 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
         this.definition = definition;
     }
 
+    /** Returns the name under which the state store and the checkpoints hold a table's rows. */
+    public static String getStateName(int tableId) {
+        return "table/" + tableId;
+    }
+
     public final TableDefinition getDefinition() {
         return definition;
     }

@@ -112,12 +112,23 @@ public final class BaseTables {
         }
         decoded.clear();
         int[] transactionStarts = segment.appendTo(decoded, codec, pool);
-        router.split(decoded, transactionStarts[skipCount], (changes, shard) -> {
+        router.split(decoded, transactionStarts[skipCount], shardIndex, (changes, shard) -> {
             if (shard == shardIndex) {
                 hasOwnKeylessEdit |= editsKeylessTable(changes);
                 shares.add(new Share(order, () -> pending.appendAll(changes)));
             } else {
                 writeShare(order, changes, writerByShard.apply(shard));
+            }
+        });
+    }
+
+    /** Keeps this shard's changes of a segment that all shards decode; its keyless inserts belong to {@code homeShard}. */
+    public void keepOwnChanges(long order, ChangeSegment segment, int skipCount, int homeShard) {
+        decoded.clear();
+        int[] transactionStarts = segment.appendTo(decoded, codec, pool);
+        router.split(decoded, transactionStarts[skipCount], homeShard, (changes, shard) -> {
+            if (shard == shardIndex) {
+                shares.add(new Share(order, () -> pending.appendAll(changes)));
             }
         });
     }

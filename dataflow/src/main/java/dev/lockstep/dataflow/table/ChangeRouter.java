@@ -37,11 +37,11 @@ final class ChangeRouter {
 
     /**
      * Passes each shard that gets any of the changes from {@code firstChange} on its share. The consumer may keep this
-     * shard's list; the others are reused.
+     * shard's list; the others are reused. Inserts into keyless tables go to {@code homeShard}.
      */
-    void split(ChangeList source, int firstChange, ObjIntConsumer<ChangeList> consumer) {
+    void split(ChangeList source, int firstChange, int homeShard, ObjIntConsumer<ChangeList> consumer) {
         int[][] shardsByGroup = new int[source.getGroups().size()][];
-        Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index)));
+        Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index), homeShard));
         int[] rows = source.computeRows();
         for (int index = firstChange; index < rows.length; index++) {
             int shard = shardsByGroup[source.getGroupIndex(index)][rows[index]];
@@ -71,7 +71,7 @@ final class ChangeRouter {
         changeIndexesByShard[shard].add(changeIndex);
     }
 
-    private int[] computeShards(ChangeList.Group group) {
+    private int[] computeShards(ChangeList.Group group, int homeShard) {
         int[] shards = new int[group.words().getRowCount()];
         BaseTable table = tableById.apply(group.shape().getTableId());
         if (table == null) {
@@ -88,7 +88,7 @@ final class ChangeRouter {
                 shards[row] = Hashing.getRangeIndex(hash, shardCount);
             }
         } else {
-            Arrays.fill(shards, shardIndex);
+            Arrays.fill(shards, homeShard);
         }
         return shards;
     }

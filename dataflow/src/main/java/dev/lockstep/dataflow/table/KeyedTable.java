@@ -43,7 +43,7 @@ public final class KeyedTable extends BaseTable {
         Arrays.setAll(storedColumnByTable, column -> Ints.indexOf(tableColumnByStored, column));
         TableLayout layout =
                 TableLayout.of(key.length, columnCount - key.length).withVersioning(true);
-        rows = store.openTable("table/" + definition.id(), key.length > 1 ? layout.withGroupWidth(1) : layout);
+        rows = store.openTable(getStateName(definition.id()), key.length > 1 ? layout.withGroupWidth(1) : layout);
         rows.allowPatches();
         for (int index = 0; index < key.length; index++) {
             Expression column = new Expression.ColumnReference(

@@ -52,7 +52,7 @@ public final class KeylessTable extends BaseTable {
     KeylessTable(StateStore store, TableDefinition definition) {
         super(definition);
         this.store = store;
-        log = store.openLog("table/" + definition.id());
+        log = store.openLog(getStateName(definition.id()));
         timestampColumns = IntStream.range(0, definition.columns().size())
                 .filter(column ->
                         isTimestamp(definition.columns().get(column).type().kind()))

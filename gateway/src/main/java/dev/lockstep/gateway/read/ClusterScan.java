@@ -7,8 +7,6 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.worker.client.ScanPosition;
-import dev.lockstep.worker.client.ScanResult;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +17,7 @@ public final class ClusterScan implements RowScan {
     private final ViewStates viewStates;
     private final Snapshot snapshot;
     private final ReadRequest request;
-    private @Nullable ScanPosition position;
+    private @Nullable RowScan scan;
 
     public ClusterScan(
             Environment environment, ScanRouter router, ViewStates viewStates, Snapshot snapshot, ReadRequest request) {
@@ -33,20 +31,8 @@ public final class ClusterScan implements RowScan {
     @Override
     public CompletableFuture<Result> fetchPages() {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
-            CompletableFuture<ScanResult> result = router.readPages(snapshot, request, position);
-            return (position == null ? checkView().thenCompose(_ -> result) : result).thenApply(pages -> {
-                position = pages.next();
-                return new Result(pages.pages(), position == null);
-            });
-        });
-    }
-
-    private CompletableFuture<Void> checkView() {
-        if (!(snapshot.catalog().getRelation(request.relationId()) instanceof CatalogView view)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return viewStates.getViewState(view.id(), request.timestamp()).handle((state, failure) -> {
-            if (failure != null) {
+            CompletableFuture<Result> result = scan == null ? startScan() : scan.fetchPages();
+            return result.exceptionally(failure -> {
                 LockstepException cause = LockstepException.from(failure);
                 throw cause.getCode() != ErrorCode.CURSOR_EXPIRED
                         ? cause
@@ -54,7 +40,21 @@ public final class ClusterScan implements RowScan {
                                 ErrorCode.TIMESTAMP_COMPACTED,
                                 "timestamp=%d is older than what is kept",
                                 request.timestamp());
-            }
+            });
+        });
+    }
+
+    private CompletableFuture<Result> startScan() {
+        scan = router.openScan(snapshot, request);
+        CompletableFuture<Result> result = scan.fetchPages();
+        return checkView().thenCompose(_ -> result);
+    }
+
+    private CompletableFuture<Void> checkView() {
+        if (!(snapshot.catalog().getRelation(request.relationId()) instanceof CatalogView view)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return viewStates.getViewState(view.id(), request.timestamp()).thenAccept(state -> {
             if (!state.isActive()) {
                 throw LockstepException.format(
                         ErrorCode.TIMESTAMP_COMPACTED,
@@ -69,7 +69,6 @@ public final class ClusterScan implements RowScan {
                         view.name(),
                         state.error().getMessage());
             }
-            return null;
         });
     }
 }

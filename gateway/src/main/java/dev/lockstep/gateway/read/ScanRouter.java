@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.read.ReadRouting;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.ScanResult;
@@ -19,12 +20,23 @@ import org.jspecify.annotations.Nullable;
 public final class ScanRouter {
     private final WorkerClient workers;
     private final Timeline timeline;
+    private final AsOfScans asOfScans;
     private long planVersion;
     private @Nullable PhysicalPlan plan;
 
     public ScanRouter(WorkerClient workers, Timeline timeline) {
         this.workers = workers;
         this.timeline = timeline;
+        this.asOfScans = new AsOfScans(workers, timeline, this);
+    }
+
+    RowScan openScan(Snapshot snapshot, ReadRequest request) {
+        return snapshot.isAsOf() ? asOfScans.openScan(snapshot, request) : openLiveScan(snapshot, request);
+    }
+
+    /** Opens a scan that reaches back only as far as the shards' undo logs. */
+    RowScan openLiveScan(Snapshot snapshot, ReadRequest request) {
+        return new WorkerScan(position -> readPages(snapshot, request, position));
     }
 
     /**

@@ -234,10 +234,10 @@ public final class SequencerState implements ReplicatedStateMachine {
             return null;
         }
         long version = change.expectedVersion() + 1;
-        catalogs.addVersion(
-                new CatalogVersion(change.requestId(), new StoredCatalog(version, timestamp, change.bytes())));
+        catalogs.addVersion(new CatalogVersion(
+                change.requestId(), new StoredCatalog(version, timestamp, workerState.version(), change.bytes())));
         requiredCatalogVersion = change.invalidatesInput() ? version : requiredCatalogVersion;
-        return new StoredCatalog(version, timestamp, new byte[0]);
+        return new StoredCatalog(version, timestamp, workerState.version(), new byte[0]);
     }
 
     private boolean updateWorkerState(UpdateWorkerState update) {

@@ -65,6 +65,11 @@ final class BankOracle {
                 .getValue();
     }
 
+    /** Returns the first timestamp that any client saw. There must be one. */
+    long getFirstSeenTimestamp() {
+        return requireNonNull(seenTimestampsByNanos.higherEntry(Long.MIN_VALUE)).getValue();
+    }
+
     /** Returns the timestamp through which all observations are checked. */
     long getCheckedTimestamp() {
         return states.lastKey();

@@ -8,20 +8,35 @@ import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Scans or looks up two relations at one timestamp: strictly, with a freshness bound, or as of a timestamp that it saw earlier. */
 final class BankReader extends BankClient {
+    private static final int WINDOW_MILLIS = 60_000;
+    private static final int RECENT_MILLIS = 2_000;
+
+    /** The relations that {@link #expectPastReads} still waits for. */
+    private final Set<BankRelation> unreadRelations = EnumSet.noneOf(BankRelation.class);
+
     BankReader(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways) {
         super(simulation, oracle, gateways, 120);
+    }
+
+    /** Returns whether each permanent relation has since been read as of a time before the faults, or the window's start. */
+    BooleanSupplier expectPastReads() {
+        unreadRelations.addAll(EnumSet.complementOf(EnumSet.of(BankRelation.POSTED)));
+        return unreadRelations::isEmpty;
     }
 
     @Override
@@ -32,22 +47,62 @@ final class BankReader extends BankClient {
     /** Each read goes to a new gateway, so that nothing but the protocol keeps its timestamps increasing. */
     @Override
     void act(Gateway gateway) {
-        Duration age = Duration.ofMillis(random.nextInt(2_000));
-        long earlierTimestamp = oracle.getSeenTimestamp(age);
+        Duration age = Duration.ofMillis(random.nextInt(RECENT_MILLIS));
+        long recentTimestamp = oracle.getSeenTimestamp(age);
         long ownTimestamp = getProgressTimestamp();
-        switch (earlierTimestamp == 0 ? 0 : random.nextInt(4)) {
-            case 1 -> readRelations(gateway, new ReadOptions(earlierTimestamp, null, 0), earlierTimestamp);
-            case 2 ->
+        switch (recentTimestamp == 0 ? 0 : random.nextInt(5)) {
+            case 1 -> readAsOf(gateway, recentTimestamp, selectRandomRelations());
+            case 2 -> {
+                long maxAgeMillis = Math.min(simulation.getNanos() / 1_000_000, WINDOW_MILLIS);
+                readAsOf(gateway, getPastTimestamp(random.nextLong(maxAgeMillis)), selectRandomRelations());
+            }
+            case 3 ->
                 readRelations(
                         gateway,
                         new ReadOptions(null, age.toMillis(), ownTimestamp),
-                        Math.max(earlierTimestamp, ownTimestamp));
-            default -> readRelations(gateway, ReadOptions.STRICT, oracle.getSeenTimestamp(Duration.ZERO));
+                        Math.max(recentTimestamp, ownTimestamp),
+                        selectRandomRelations(),
+                        _ -> {});
+            default ->
+                readRelations(
+                        gateway,
+                        ReadOptions.STRICT,
+                        oracle.getSeenTimestamp(Duration.ZERO),
+                        selectRandomRelations(),
+                        _ -> {});
+        }
+        if (!unreadRelations.isEmpty()) {
+            long timestamp = getPastTimestamp(WINDOW_MILLIS);
+            readRelations(
+                    gateway,
+                    new ReadOptions(timestamp, null, 0),
+                    timestamp,
+                    List.copyOf(unreadRelations),
+                    unreadRelations::remove);
         }
         disconnect();
     }
 
-    private void readRelations(Gateway gateway, ReadOptions options, long minTimestamp) {
+    private long getPastTimestamp(long ageMillis) {
+        return Math.max(oracle.getFirstSeenTimestamp(), oracle.getSeenTimestamp(Duration.ofMillis(ageMillis)));
+    }
+
+    private List<BankRelation> selectRandomRelations() {
+        return random.ints(2, 0, BankRelation.values().length)
+                .mapToObj(index -> BankRelation.values()[index])
+                .toList();
+    }
+
+    private void readAsOf(Gateway gateway, long timestamp, List<BankRelation> relations) {
+        readRelations(gateway, new ReadOptions(timestamp, null, 0), timestamp, relations, _ -> {});
+    }
+
+    private void readRelations(
+            Gateway gateway,
+            ReadOptions options,
+            long minTimestamp,
+            List<BankRelation> relations,
+            Consumer<BankRelation> listener) {
         handleOutcome(gateway.acquireSnapshot(options), failure -> checkFailure(failure, List.of()), snapshot -> {
             Invariant.STRICT_READ_FRESHNESS.check(
                     snapshot.timestamp() >= minTimestamp,
@@ -55,26 +110,9 @@ final class BankReader extends BankClient {
                     options,
                     snapshot.timestamp(),
                     minTimestamp);
-            for (int count = 0; count < 2; count++) {
-                BankRelation relation = BankRelation.values()[random.nextInt(BankRelation.values().length)];
-                Selection selection = Selection.createRandom(relation, random);
-                CatalogRelation stored = snapshot.catalog().findRelation(relation.getSqlName());
-                if (stored != null) {
-                    List<Integer> columns =
-                            IntStream.range(0, stored.columns().size()).boxed().toList();
-                    ReadRequest request = new ReadRequest(
-                            stored.id(),
-                            snapshot.timestamp(),
-                            selection.bindFilter(snapshot.catalog()),
-                            columns,
-                            ReadRequest.START);
-                    new Scan(
-                                    gateway.openScan(snapshot, request),
-                                    selection,
-                                    stored.columns(),
-                                    snapshot.timestamp(),
-                                    options)
-                            .fetchPages();
+            for (BankRelation relation : relations) {
+                if (snapshot.catalog().findRelation(relation.getSqlName()) != null) {
+                    new Scan(gateway, snapshot, Selection.createRandom(relation, random), listener).fetchPages();
                 }
             }
         });
@@ -95,36 +133,51 @@ final class BankReader extends BankClient {
         final Selection selection;
         final List<Column> columns;
         final long timestamp;
-        final List<ErrorCode> expectedCodes = new ArrayList<>();
+        final Consumer<BankRelation> listener;
         final RowMultiset rows = new RowMultiset();
 
-        Scan(RowScan scan, Selection selection, List<Column> columns, long timestamp, ReadOptions options) {
-            this.scan = scan;
+        Scan(Gateway gateway, Snapshot snapshot, Selection selection, Consumer<BankRelation> listener) {
+            CatalogRelation stored =
+                    snapshot.catalog().getRelation(selection.relation().getSqlName());
             this.selection = selection;
-            BankRelation relation = selection.relation();
-            this.columns = columns;
-            this.timestamp = timestamp;
-            if (options.asOfTimestamp() != null || relation == BankRelation.POSTED) {
-                expectedCodes.add(ErrorCode.TIMESTAMP_COMPACTED);
-            }
-            if (relation == BankRelation.POSTED) {
-                expectedCodes.add(ErrorCode.UNDEFINED_TABLE);
-            }
+            this.columns = stored.columns();
+            this.timestamp = snapshot.timestamp();
+            this.listener = listener;
+            this.scan = gateway.openScan(
+                    snapshot,
+                    new ReadRequest(
+                            stored.id(),
+                            timestamp,
+                            selection.bindFilter(snapshot.catalog()),
+                            IntStream.range(0, columns.size()).boxed().toList(),
+                            ReadRequest.START));
         }
 
         void handleFailure(Throwable failure) {
-            if (LockstepException.from(failure).getCode() == ErrorCode.DIVISION_BY_ZERO) {
-                oracle.observeRows("a reader", selection, timestamp, RowMultiset.ERROR);
+            ErrorCode code = LockstepException.from(failure).getCode();
+            if (code == ErrorCode.DIVISION_BY_ZERO) {
+                observeRows(RowMultiset.ERROR);
+            } else if (selection.relation() == BankRelation.POSTED) {
+                checkFailure(failure, List.of(ErrorCode.TIMESTAMP_COMPACTED, ErrorCode.UNDEFINED_TABLE));
+            } else if (code == ErrorCode.TIMESTAMP_COMPACTED) {
+                long ageMillis = simulation.getWallMillis() - timestamp;
+                Invariant.AS_OF_WINDOW.check(
+                        ageMillis > WINDOW_MILLIS, "%s was refused at ageMillis=%d: %s", selection, ageMillis, failure);
             } else {
-                checkFailure(failure, expectedCodes);
+                checkFailure(failure, List.of());
             }
+        }
+
+        void observeRows(RowMultiset observed) {
+            oracle.observeRows("a reader", selection, timestamp, observed);
+            listener.accept(selection.relation());
         }
 
         void fetchPages() {
             handleOutcome(scan.fetchPages(), this::handleFailure, result -> {
                 result.pages().forEach(page -> rows.addEncodedRows(page.rows(), columns));
                 if (result.isLast()) {
-                    oracle.observeRows("a reader", selection, timestamp, rows);
+                    observeRows(rows);
                     recordProgress(timestamp);
                 } else {
                     fetchPages();

@@ -5,31 +5,34 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.Scenario;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
-import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Watches the workers' status, and adds and drains workers and log nodes. */
 final class ClusterOperator {
     private static final int OPERATION_COUNT = 3;
     private static final int MAX_DELAY_MILLIS = 18_000;
-    /** Extends the recovery timeout just beyond {@link StateStore#HISTORY_MILLIS}. */
-    private static final Duration DRAIN_ALLOWANCE = Duration.ofSeconds(15);
-
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
+    private final Environment environment;
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
     private WorkerClusterStatus workerStatus = new WorkerClusterStatus(0, null, 0, null, List.of());
@@ -40,13 +43,8 @@ final class ClusterOperator {
         this.random = simulation.getRandom();
         this.sequencers = sequencers;
         this.coordinator = new CoordinatorClient(messenger, sequencers);
-        Environment environment = messenger.getEnvironment();
-        environment
-                .getScheduler()
-                .scheduleRepeating(
-                        STATUS_INTERVAL,
-                        () -> environment.whenComplete(
-                                coordinator.getClusterStatus(), status -> workerStatus = status, _ -> {}));
+        this.environment = messenger.getEnvironment();
+        environment.getScheduler().scheduleRepeating(STATUS_INTERVAL, this::refreshStatus);
     }
 
     WorkerClusterStatus getWorkerStatus() {
@@ -61,11 +59,12 @@ final class ClusterOperator {
         }
     }
 
-    /** Starts to grow or shrink by one group, and runs until a few seconds before or just after the layouts switch. */
+    /** Starts to grow or shrink by one group, and runs until a random moment before or just after the layouts switch. */
     void approachLayoutSwitch(int replicaCount) {
+        Scenario.waitUntil(simulation, Invariant.RECOVERY, "the first layout", () -> workerStatus.isServing());
         List<SimulatedNode> workers = cluster.getNodes(NodeRole.WORKER);
-        // With one replica, a drain whose switch the faults abort would leave fewer workers than groups.
-        boolean isShrinking = replicaCount > 1 && workers.size() >= 2 * replicaCount && random.nextBoolean();
+        boolean isShrinking = workers.size() >= 2 * replicaCount && random.nextBoolean();
+        int groupCount = workerStatus.groupCount();
         for (int index = 0; index < replicaCount; index++) {
             if (isShrinking) {
                 coordinator.setDraining(workers.get(index).getAddress(), true);
@@ -73,34 +72,70 @@ final class ClusterOperator {
                 cluster.addNode(NodeRole.WORKER);
             }
         }
-        Scenario.waitUntil(
-                simulation, Invariant.RECOVERY, "a pending layout", () -> workerStatus.pendingGroupCount() != null);
-        long switchMillis = workerStatus.checkpointTimestamp() + StateStore.HISTORY_MILLIS;
-        simulation.runFor(Duration.ofMillis(
-                Math.max(0, switchMillis - simulation.getWallMillis() + random.nextInt(-1_500, 2_000))));
+        if (random.nextBoolean()) {
+            Scenario.waitUntil(simulation, Invariant.RECOVERY, "a pending layout", () -> {
+                refreshStatus();
+                return workerStatus.pendingGroupCount() != null || workerStatus.groupCount() != groupCount;
+            });
+        }
     }
 
-    /** Waits until a change of the group count that is under way has switched layouts. There must be no more DDL. */
-    void waitUntilRescaled() {
-        if (workerStatus.pendingGroupCount() != null) {
-            simulation.runFor(Duration.ofMillis(StateStore.HISTORY_MILLIS));
+    /**
+     * Waits until no rescaling, drain or quarantine is left, and every group is as large as the workers allow. There
+     * must be no more faults or DDL.
+     */
+    void waitUntilSettled(CoordinatorConfiguration configuration) {
+        waitForWorkers(
+                "every rescaling and drain to finish",
+                () -> areAllWorkers(worker -> isSettled(worker) || isQuarantined(worker)));
+        if (workerStatus.workers().stream().anyMatch(ClusterOperator::isQuarantined)) {
+            simulation.runFor(configuration.getQuarantineTime());
         }
-        Scenario.waitUntil(
-                simulation,
-                Invariant.RECOVERY,
-                "the layouts to switch",
-                () -> workerStatus.pendingGroupCount() == null);
+        waitForWorkers(
+                "every worker to be used",
+                () -> areAllWorkers(ClusterOperator::isSettled) && isFullyUsed(configuration.replicaCount()));
     }
 
-    /** A draining worker stays until its successor can answer reads as far back, unless a rescaling replaces it. */
-    void waitUntilDrained() {
-        BooleanSupplier isDrained = () -> workerStatus.pendingGroupCount() != null
-                || workerStatus.workers().stream()
-                        .noneMatch(worker -> worker.state() == WorkerClusterStatus.State.DRAINING);
-        if (!isDrained.getAsBoolean()) {
-            simulation.runFor(DRAIN_ALLOWANCE);
+    private void waitForWorkers(String description, BooleanSupplier condition) {
+        try {
+            Scenario.waitUntil(simulation, Invariant.RECOVERY, description, condition);
+        } catch (AssertionError failure) {
+            throw new AssertionError("%s, in %s".formatted(failure.getMessage(), workerStatus), failure);
         }
-        Scenario.waitUntil(simulation, Invariant.RECOVERY, "the drains to finish", isDrained);
+    }
+
+    private boolean areAllWorkers(Predicate<WorkerClusterStatus.Worker> condition) {
+        return workerStatus.isServing()
+                && workerStatus.pendingGroupCount() == null
+                && cluster.getNodes(NodeRole.WORKER).stream()
+                        .map(node -> workerStatus.findWorker(node.getAddress()))
+                        .allMatch(worker -> worker != null && condition.test(worker));
+    }
+
+    /** A worker may be idle only if every group has all its replicas and the idle ones cannot form another. */
+    private boolean isFullyUsed(int replicaCount) {
+        long spareCount = countWorkers(worker -> worker.state() == State.SPARE);
+        return spareCount < replicaCount
+                && IntStream.range(0, workerStatus.groupCount())
+                        .mapToLong(group -> countWorkers(worker ->
+                                worker.state() == State.SERVING && Objects.equals(worker.replicaGroup(), group)))
+                        .allMatch(count -> count == replicaCount || (count < replicaCount && spareCount == 0));
+    }
+
+    private long countWorkers(Predicate<WorkerClusterStatus.Worker> condition) {
+        return workerStatus.workers().stream().filter(condition).count();
+    }
+
+    private static boolean isSettled(WorkerClusterStatus.Worker worker) {
+        return Set.of(State.SERVING, State.SPARE, State.DRAINED).contains(worker.state());
+    }
+
+    private static boolean isQuarantined(WorkerClusterStatus.Worker worker) {
+        return worker.state() == State.STRAGGLING && worker.replicaGroup() == null;
+    }
+
+    private void refreshStatus() {
+        environment.whenComplete(coordinator.getClusterStatus(), status -> workerStatus = status, _ -> {});
     }
 
     private void resizeRole(NodeRole role) {

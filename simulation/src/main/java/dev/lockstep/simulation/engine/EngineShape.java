@@ -19,7 +19,7 @@ public record EngineShape(
         int gatewayCount,
         long bufferBytes,
         Resizing resizing) {
-    /** A change of the group count takes over a minute without DDL, so only a scenario that waits for it completes one. */
+    /** When nodes are added and drained. */
     public enum Resizing {
         NONE,
         AT_RANDOM_MOMENTS,

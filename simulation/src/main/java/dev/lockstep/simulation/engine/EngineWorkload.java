@@ -20,7 +20,6 @@ import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.WorkerNode;
 import dev.lockstep.worker.client.WorkerClient;
-import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.coordinator.WorkerCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ public final class EngineWorkload implements Workload {
     private final SimulatedCluster cluster;
     private final BankOracle oracle;
     private final Map<Address, Gateway> gateways = new HashMap<>();
+    private final BankReader reader;
     private final List<BankClient> clients;
     private final SchemaChanger schemaChanger;
     private final ClusterOperator operator;
@@ -57,10 +57,11 @@ public final class EngineWorkload implements Workload {
         cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
         cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
         this.operator = startObserver();
+        this.reader = new BankReader(simulation, oracle, this::pickGateway);
         this.clients = List.of(
                 new BankProducer(simulation, oracle, this::pickGateway, "first"),
                 new BankProducer(simulation, oracle, this::pickGateway, "second"),
-                new BankReader(simulation, oracle, this::pickGateway),
+                reader,
                 createSubscriber(0),
                 createSubscriber(0),
                 createSubscriber(300),
@@ -103,6 +104,7 @@ public final class EngineWorkload implements Workload {
 
     @Override
     public void checkHistory() {
+        Scenario.waitUntil(simulation, Invariant.AS_OF_WINDOW, "reads of the past", reader.expectPastReads());
         long lastTimestamp = oracle.getSeenTimestamp(Duration.ZERO);
         Scenario.waitUntil(
                 simulation, Invariant.RECOVERY, "the last checks", () -> oracle.getCheckedTimestamp() >= lastTimestamp);
@@ -111,30 +113,8 @@ public final class EngineWorkload implements Workload {
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
-        Scenario.waitUntil(
-                simulation, Invariant.RECOVERY, "every worker to serve or be idle", this::areWorkersRecovered);
-        operator.waitUntilDrained();
-        if (shape.resizing() == EngineShape.Resizing.SWITCHING_LAYOUTS_AT_FIRST_FAULTS) {
-            schemaChanger.setSuspended(true);
-            operator.waitUntilRescaled();
-        }
-    }
-
-    /** A change of the group count may still be under way, because the workload's DDL keeps restarting it. */
-    private boolean areWorkersRecovered() {
-        WorkerClusterStatus status = operator.getWorkerStatus();
-        boolean isRescaling = status.pendingGroupCount() != null;
-        return status.isServing()
-                && cluster.getNodes(NodeRole.WORKER).stream()
-                        .map(node -> status.findWorker(node.getAddress()))
-                        .allMatch(worker -> worker != null
-                                && switch (worker.state()) {
-                                    case SERVING, SPARE, DRAINING, DRAINED -> true;
-                                    case CATCHING_UP -> isRescaling && worker.replicaGroup() == null;
-                                    // A former straggler is kept out of the groups for minutes.
-                                    case STRAGGLING -> worker.replicaGroup() == null;
-                                    case RESTORING, UNRESPONSIVE -> false;
-                                });
+        schemaChanger.setSuspended(true);
+        operator.waitUntilSettled(shape.coordinator());
     }
 
     private BankSubscriber createSubscriber(long minIntervalMillis) {

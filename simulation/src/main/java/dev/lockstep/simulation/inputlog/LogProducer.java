@@ -131,8 +131,8 @@ final class LogProducer {
         return client.getCatalog().thenCompose(current -> {
             oracle.observeCatalog(current);
             return client.compareAndSetCatalog(current.version(), bytes, false)
-                    .thenAccept(result -> result.ifPresent(timestamp ->
-                            oracle.observeCatalogChange(new StoredCatalog(current.version() + 1, timestamp, bytes))));
+                    .thenAccept(result -> result.ifPresent(timestamp -> oracle.observeCatalogChange(
+                            new StoredCatalog(current.version() + 1, timestamp, 0, bytes))));
         });
     }
 

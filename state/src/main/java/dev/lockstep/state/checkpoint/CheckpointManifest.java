@@ -113,6 +113,21 @@ public record CheckpointManifest(
         return parts;
     }
 
+    /** Returns a manifest that restores only the table or log called {@code name}. */
+    public CheckpointManifest selectState(String name) {
+        List<Table> selectedTables =
+                tables.stream().filter(table -> table.name().equals(name)).toList();
+        List<Log> selectedLogs =
+                logs.stream().filter(log -> log.name().equals(name)).toList();
+        return new CheckpointManifest(
+                timestamp,
+                range,
+                selectedTables,
+                selectedTables.isEmpty() ? List.of() : rowParts,
+                selectedLogs,
+                metadata);
+    }
+
     public byte[] encode() {
         ByteWriter writer = new ByteWriter().writeVarint(FORMAT_VERSION).writeVarint(timestamp);
         writer.writeVarint(range.index()).writeVarint(range.count());

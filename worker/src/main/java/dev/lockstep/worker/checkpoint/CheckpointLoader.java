@@ -1,7 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
 import com.google.common.collect.Maps;
-import dev.lockstep.log.BlobId;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -9,12 +8,9 @@ import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.shard.ShardThread;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Restores one group's shards and feed history from a checkpoint that any number of groups wrote. */
 public final class CheckpointLoader {
@@ -40,50 +36,9 @@ public final class CheckpointLoader {
     private final ShardRange groupRange;
     private final List<ShardThread> threads;
     private final Consumer<RestoredState> receiver;
-    private final Map<Integer, GroupManifest> manifestsByGroup = new TreeMap<>();
+    private Map<Integer, GroupManifest> manifestsByGroup = Map.of();
     private List<CheckpointManifest> shardManifests = List.of();
     private int restoredShardCount;
-
-    /** Loads one shard's parts in order while it reads the next ones. */
-    private final class ShardLoad {
-        private final ShardThread thread;
-        private final List<CheckpointManifest.Part> parts;
-        private final int readAheadCount;
-        private final Runnable listener;
-        private final Map<Integer, byte[]> fetchedParts = new HashMap<>();
-        private int requestedCount;
-        private int submittedCount;
-        private int loadedCount;
-
-        ShardLoad(ShardThread thread, List<CheckpointManifest.Part> parts, int readAheadCount, Runnable listener) {
-            this.readAheadCount = readAheadCount;
-            this.listener = listener;
-            this.thread = thread;
-            this.parts = parts;
-        }
-
-        void fetchParts() {
-            if (loadedCount == parts.size()) {
-                listener.run();
-            }
-            while (requestedCount < Math.min(parts.size(), loadedCount + readAheadCount)) {
-                int index = requestedCount++;
-                BlobId blob =
-                        GroupManifest.LOCATOR_CODEC.decode(parts.get(index).locator());
-                blobs.readUntilDone(blob, bytes -> submitParts(index, bytes));
-            }
-        }
-
-        private void submitParts(int index, byte[] bytes) {
-            fetchedParts.put(index, bytes);
-            for (byte[] next; (next = fetchedParts.remove(submittedCount)) != null; submittedCount++) {
-                thread.restorePart(next, () -> {
-                    loadedCount++;
-                    fetchParts();
-                });
-            }
-        }
-    }
 
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
@@ -101,47 +56,36 @@ public final class CheckpointLoader {
 
     public void start() {
         int sourceCount = checkpoint.manifests().size();
-        List<Integer> sources = IntStream.range(0, sourceCount)
-                .filter(source -> inheritsHistory(source) || groupRange.overlaps(new ShardRange(source, sourceCount)))
-                .boxed()
-                .toList();
-        if (sources.isEmpty()) {
-            restoreShards();
-        }
-        for (int source : sources) {
-            blobs.readUntilDone(checkpoint.manifests().get(source), bytes -> {
-                manifestsByGroup.put(source, GroupManifest.CODEC.decode(bytes));
-                if (manifestsByGroup.size() == sources.size()) {
-                    restoreShards();
-                }
-            });
-        }
+        GroupManifest.readManifests(
+                blobs,
+                checkpoint,
+                source -> inheritsHistory(source) || groupRange.overlaps(new ShardRange(source, sourceCount)),
+                this::restoreShards);
     }
 
     private boolean inheritsHistory(int sourceGroup) {
         return (long) sourceGroup * groupRange.count() / checkpoint.manifests().size() == groupRange.index();
     }
 
-    private void restoreShards() {
-        shardManifests = manifestsByGroup.values().stream()
-                .flatMap(manifest -> manifest.decodeShardManifests().stream())
-                .toList();
+    private void restoreShards(Map<Integer, GroupManifest> manifests) {
+        manifestsByGroup = manifests;
+        shardManifests = GroupManifest.decodeShardManifests(manifests.values());
         for (ShardThread thread : threads) {
             thread.beginRestore(
                     shardManifests,
-                    parts -> new ShardLoad(thread, parts, READ_AHEAD_PART_COUNT, () -> finishShard(thread))
-                            .fetchParts());
+                    parts -> PartPipeline.loadParts(
+                            blobs, parts, READ_AHEAD_PART_COUNT, thread::restorePart, () -> finishShard(thread)));
         }
     }
 
     private void finishShard(ShardThread thread) {
         thread.finishRestore((catalog, deferredParts) -> {
-            new ShardLoad(
-                            thread,
-                            deferredParts,
-                            DEFERRED_READ_AHEAD_PART_COUNT,
-                            () -> thread.getLoadCompletion().complete(null))
-                    .fetchParts();
+            PartPipeline.loadParts(
+                    blobs,
+                    deferredParts,
+                    DEFERRED_READ_AHEAD_PART_COUNT,
+                    thread::restorePart,
+                    () -> thread.getLoadCompletion().complete(null));
             handleRestoredShard(catalog);
         });
     }

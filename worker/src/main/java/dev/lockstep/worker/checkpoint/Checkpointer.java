@@ -174,7 +174,10 @@ public final class Checkpointer implements AutoCloseable {
                 bytes -> {
                     if (timestamp > baseTimestamp) {
                         GroupManifest manifest = GroupManifest.CODEC.decode(bytes);
-                        setBase(timestamp, manifest.decodeShardManifests(), List.of(manifest.history()));
+                        setBase(
+                                timestamp,
+                                GroupManifest.decodeShardManifests(List.of(manifest)),
+                                List.of(manifest.history()));
                     }
                 },
                 _ -> requestedBaseTimestamp = baseTimestamp);

@@ -6,7 +6,15 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.rpc.RecordCodec;
 import dev.lockstep.worker.history.HistoryManifest;
+import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.worker.topology.Checkpoint;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * One group's share of a checkpoint, stored as a blob, which the blob store checksums.
@@ -25,7 +33,33 @@ public record GroupManifest(
                 formatVersion == FORMAT_VERSION, "group manifest formatVersion=%s is not supported", formatVersion);
     }
 
-    List<CheckpointManifest> decodeShardManifests() {
-        return shardManifests.stream().map(CheckpointManifest::decode).toList();
+    /** Reads the manifests of the groups of {@code checkpoint} that {@code isNeeded} accepts, by group index. */
+    public static void readManifests(
+            BlobAccess blobs,
+            Checkpoint checkpoint,
+            IntPredicate isNeeded,
+            Consumer<Map<Integer, GroupManifest>> receiver) {
+        int[] groups = IntStream.range(0, checkpoint.manifests().size())
+                .filter(isNeeded)
+                .toArray();
+        Map<Integer, GroupManifest> manifests = new TreeMap<>();
+        if (groups.length == 0) {
+            receiver.accept(manifests);
+        }
+        for (int group : groups) {
+            blobs.readUntilDone(checkpoint.manifests().get(group), bytes -> {
+                manifests.put(group, CODEC.decode(bytes));
+                if (manifests.size() == groups.length) {
+                    receiver.accept(manifests);
+                }
+            });
+        }
+    }
+
+    public static List<CheckpointManifest> decodeShardManifests(Collection<GroupManifest> groups) {
+        return groups.stream()
+                .flatMap(group -> group.shardManifests.stream())
+                .map(CheckpointManifest::decode)
+                .toList();
     }
 }

@@ -1,10 +1,20 @@
 package dev.lockstep.worker.client;
 
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.worker.topology.Checkpoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Where a scan of {@code request} continues: the next position on each of the shards that have more rows. */
-public record ScanPosition(ReadRequest request, int shardCount, List<ShardPosition> remainingShards) {
+/**
+ * Where a scan of {@code request} continues: the next position on each of the shards that have more rows.
+ *
+ * @param replayBase the checkpoint from which the workers rebuild the table, or null to read the live shards
+ */
+public record ScanPosition(
+        ReadRequest request,
+        int shardCount,
+        List<ShardPosition> remainingShards,
+        @Nullable Checkpoint replayBase) {
     /** A position that is valid on each replica of one shard. */
     public record ShardPosition(int shardIndex, long position) {}
 }

@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.client.ScanPosition.ShardPosition;
@@ -17,8 +18,10 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.replay.ReplayRead;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.rpc.ReplicaCaller;
+import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
@@ -88,13 +91,24 @@ public final class WorkerClient {
      */
     public CompletableFuture<List<CompletedTimestamp>> readHistory(
             ViewSelection selection, long afterTimestamp, int maxBytes) {
+        return readHistory(selection, afterTimestamp, maxBytes, true);
+    }
+
+    /** Like {@link #readHistory}, but reaches back over the whole {@code AS OF} window whatever the views' retention. */
+    public CompletableFuture<List<CompletedTimestamp>> readStoredHistory(
+            ViewSelection selection, long afterTimestamp, int maxBytes) {
+        return readHistory(selection, afterTimestamp, maxBytes, false);
+    }
+
+    private CompletableFuture<List<CompletedTimestamp>> readHistory(
+            ViewSelection selection, long afterTimestamp, int maxBytes, boolean isForFeed) {
         if (afterTimestamp >= liveOutput.getPublishedTimestamp()) {
             return CompletableFuture.completedFuture(List.of());
         }
 
         return callWithRetries(layout -> {
             GroupRange range = getRootRange(layout);
-            return new HistoryRequest(layout.generation(), range, selection, afterTimestamp, maxBytes)
+            return new HistoryRequest(layout.generation(), range, selection, afterTimestamp, maxBytes, isForFeed)
                     .gatherPages(caller, layout, range.split(layout.getGroupCount()), List.of())
                     .thenApply(HistoryPage::timestamps);
         });
@@ -106,6 +120,18 @@ public final class WorkerClient {
      * @param partitionHash from {@code ReadRouting}; if present, only the shard that owns it is read
      */
     public CompletableFuture<ScanResult> startScan(ReadRequest request, OptionalLong partitionHash) {
+        return startScan(request, partitionHash, null);
+    }
+
+    /** Starts a scan of a table at a timestamp before a restore, for which the workers replay an older checkpoint. */
+    public CompletableFuture<ScanResult> startReplayScan(ReadRequest request, OptionalLong partitionHash) {
+        return coordinator
+                .findReplayBase(request.timestamp())
+                .thenCompose(base -> startScan(request, partitionHash, base));
+    }
+
+    private CompletableFuture<ScanResult> startScan(
+            ReadRequest request, OptionalLong partitionHash, @Nullable Checkpoint replayBase) {
         return callWithRetries(layout -> {
             int shardCount = layout.getShardCount();
             IntStream shards = partitionHash.isPresent()
@@ -113,7 +139,8 @@ public final class WorkerClient {
                     : IntStream.range(0, shardCount);
             List<ShardPosition> positions = shards.mapToObj(shard -> new ShardPosition(shard, ReadRequest.START))
                     .toList();
-            return readPages(layout, new ScanPosition(request, shardCount, positions), partitionHash.isPresent());
+            return readPages(
+                    layout, new ScanPosition(request, shardCount, positions, replayBase), partitionHash.isPresent());
         });
     }
 
@@ -148,15 +175,9 @@ public final class WorkerClient {
     private CompletableFuture<ScanResult> readPages(Layout layout, ScanPosition position, boolean isLookup) {
         List<ShardPosition> shards = position.remainingShards();
         int readCount = Math.min(shards.size(), MAX_PARALLEL_SHARD_COUNT);
-        List<CompletableFuture<ReadPage>> reads = new ArrayList<>();
-        for (ShardPosition shard : shards.subList(0, readCount)) {
-            ReadRequest request = position.request().withPosition(shard.position());
-            reads.add(caller.call(
-                    layout.getReplicas(layout.getGroupOfShard(shard.shardIndex())),
-                    isLookup ? ShardRead.LOOKUP : ShardRead.SCAN,
-                    new ShardRead(layout.generation(), shard.shardIndex(), request.timestamp(), request.encode()),
-                    isLookup ? LOOKUP_HEDGE_DELAY : SCAN_HEDGE_DELAY));
-        }
+        List<CompletableFuture<ReadPage>> reads = shards.subList(0, readCount).stream()
+                .map(shard -> readPage(layout, position, shard, isLookup))
+                .toList();
         return Futures.collectAll(reads).thenApply(pages -> {
             List<ShardPosition> remaining = new ArrayList<>(shards.subList(readCount, shards.size()));
             for (int index = 0; index < readCount; index++) {
@@ -169,8 +190,25 @@ public final class WorkerClient {
                     pages,
                     remaining.isEmpty()
                             ? null
-                            : new ScanPosition(position.request(), position.shardCount(), remaining));
+                            : new ScanPosition(
+                                    position.request(), position.shardCount(), remaining, position.replayBase()));
         });
+    }
+
+    private CompletableFuture<ReadPage> readPage(
+            Layout layout, ScanPosition scan, ShardPosition shard, boolean isLookup) {
+        List<Address> replicas = layout.getReplicas(layout.getGroupOfShard(shard.shardIndex()));
+        byte[] request = scan.request().withPosition(shard.position()).encode();
+        if (scan.replayBase() != null) {
+            ReplayRead read = new ReplayRead(scan.replayBase(), shard.shardIndex(), scan.shardCount(), request);
+            return caller.call(replicas, ReplayRead.TYPE, read, SCAN_HEDGE_DELAY);
+        }
+        return caller.call(
+                replicas,
+                isLookup ? ShardRead.LOOKUP : ShardRead.SCAN,
+                new ShardRead(
+                        layout.generation(), shard.shardIndex(), scan.request().timestamp(), request),
+                isLookup ? LOOKUP_HEDGE_DELAY : SCAN_HEDGE_DELAY);
     }
 
     private @Nullable Layout findLayout(int shardCount) {

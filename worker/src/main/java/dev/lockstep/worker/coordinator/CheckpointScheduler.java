@@ -66,11 +66,12 @@ final class CheckpointScheduler {
 
     /**
      * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, or at once for a stale
-     * replica, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
+     * replica or a rescaling, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
      */
-    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp) {
+    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isRescalingWaiting) {
         Checkpoint checkpoint = topology.checkpoint();
-        boolean isDue = clock.getMonotonicMillis() - requestMillis >= intervalMillis
+        boolean isDue = isRescalingWaiting
+                || clock.getMonotonicMillis() - requestMillis >= intervalMillis
                 || serving.getWorkers().stream()
                         .anyMatch(worker -> health.needsNewerCheckpoint(serving, worker, checkpoint));
         if (!isDue

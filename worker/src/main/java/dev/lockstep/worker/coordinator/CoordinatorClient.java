@@ -10,6 +10,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.worker.status.TopologyUpdate;
+import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.HistoryHold;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public final class CoordinatorClient {
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
     static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);
+    static final RpcType<Long, Checkpoint> FIND_REPLAY_BASE = RpcType.of(356, Lane.LIVE, Long.class, Checkpoint.class);
 
     static final RpcType<WithheldSnapshot, Empty> RECORD_WITHHELD_SNAPSHOT =
             RpcType.of(331, Lane.LIVE, WithheldSnapshot.class, Empty.class);
@@ -65,6 +67,11 @@ public final class CoordinatorClient {
 
     public CompletableFuture<WorkerClusterStatus> getClusterStatus() {
         return callLeader(GET_STATUS, new Empty());
+    }
+
+    /** Returns a retained checkpoint at or before {@code timestamp}, or fails with {@code TIMESTAMP_COMPACTED}. */
+    public CompletableFuture<Checkpoint> findReplayBase(long timestamp) {
+        return callLeader(FIND_REPLAY_BASE, timestamp);
     }
 
     public CompletableFuture<Empty> reportCheckpoint(CheckpointReport report) {

@@ -25,9 +25,16 @@ public record CoordinatorConfiguration(
     public static final CoordinatorConfiguration DEFAULT = new CoordinatorConfiguration(
             2, 0, Duration.ofSeconds(15), Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(30));
 
+    private static final int QUARANTINE_FACTOR = 20;
+
     public CoordinatorConfiguration {
         checkArgument(replicaCount >= 1, "replicaCount=%s must be positive", replicaCount);
         checkArgument(initialWorkerCount >= 0, "initialWorkerCount=%s must not be negative", initialWorkerCount);
+    }
+
+    /** Returns for how long a straggler that has been replaced gets no shards. */
+    public Duration getQuarantineTime() {
+        return stragglerTimeout.multipliedBy(QUARANTINE_FACTOR);
     }
 
     public CoordinatorConfiguration withReplicaCount(int count) {

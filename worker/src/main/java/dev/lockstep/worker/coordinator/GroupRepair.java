@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 /**
  * Keeps each group of the serving layout at full strength.
  *
- * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up and no read needs it; a dead
+ * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up; a dead
  * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
  */
 final class GroupRepair {
@@ -100,15 +100,9 @@ final class GroupRepair {
                 .filter(worker -> !health.needsReplacement(topology, worker) && health.isCaughtUp(layout, worker))
                 .limit(replicaCount)
                 .toList();
-        if (caughtUp.size() == replicaCount && (hasFullReadableWindow(caughtUp) || !hasFullReadableWindow(group))) {
+        if (caughtUp.size() == replicaCount) {
             group.retainAll(caughtUp);
         }
-    }
-
-    private boolean hasFullReadableWindow(List<Address> workers) {
-        return workers.stream()
-                .map(worker -> health.findReplica(layout, worker))
-                .anyMatch(replica -> replica != null && replica.hasFullReadableWindow());
     }
 
     private void chooseWriter(List<Address> group) {

@@ -8,7 +8,7 @@ import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
  * Changes the number of groups under load.
  *
  * <p>A pending layout restores the last checkpoint by hash range and replays the log beside the serving layout. Once it
- * has caught up and can answer reads as far back as the serving one, the two are swapped. No checkpoint is committed
+ * has caught up, the two are swapped. No checkpoint is committed
  * meanwhile, so every replica of the new layout starts from the same one. The timestamp at which a backfill ends depends
- * on the layout, so a catalog change aborts the attempt: serving workers that know of it wait at such a change.
+ * on the layout, so a catalog change aborts the attempt: the serving workers wait at such a change.
  */
 final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
@@ -32,14 +32,16 @@ final class Rescaler {
     private final Clock clock;
     private final WorkerHealth health;
     private final int replicaCount;
+    private final LongSupplier catalogTimestampSource;
     private long observedGeneration;
     private long observedSinceMillis;
     private long abortedCheckpointTimestamp = -1;
 
-    Rescaler(Clock clock, WorkerHealth health, int replicaCount) {
+    Rescaler(Clock clock, WorkerHealth health, int replicaCount, LongSupplier catalogTimestampSource) {
         this.clock = clock;
         this.health = health;
         this.replicaCount = replicaCount;
+        this.catalogTimestampSource = catalogTimestampSource;
     }
 
     /** Returns {@code topology} with the next step of a rescaling, if one is due. */
@@ -52,36 +54,49 @@ final class Rescaler {
         if (pending == null) {
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
-        if (needsNewerCheckpoint(serving, topology.checkpoint())
+        if (needsNewerCheckpoint(topology, serving)
                 || pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
                 || getObservedMillis(pending) > PENDING_TIMEOUT_MILLIS) {
             LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
             abortedCheckpointTimestamp = topology.checkpoint().timestamp();
             return topology.withLayouts(serving, null, null);
         }
-        return canTakeOver(serving, pending) ? topology.withLayouts(pending, null, serving) : topology;
+        return canTakeOver(pending) ? topology.withLayouts(pending, null, serving) : topology;
     }
 
-    /** Grows if enough workers are idle, and shrinks if a draining worker has no successor. */
+    /** Returns whether a rescaling is due, and only a newer checkpoint can let it start. */
+    boolean isWaitingForCheckpoint(Topology topology, Layout serving) {
+        return topology.retiring() == null && chooseGroupCount(topology, serving) > 0 && !canStart(topology, serving);
+    }
+
     private @Nullable Layout planLayout(Topology topology, Layout serving) {
+        int groupCount = chooseGroupCount(topology, serving);
+        return groupCount > 0 && canStart(topology, serving)
+                ? ReplicaPlacement.createLayout(
+                        topology.version() + 1, health.getEligibleWorkers(topology), groupCount, replicaCount)
+                : null;
+    }
+
+    /** Grows if enough workers are idle, and shrinks if a draining worker has no successor. Returns 0 for no change. */
+    private int chooseGroupCount(Topology topology, Layout serving) {
         List<WorkerStatus> eligible = health.getEligibleWorkers(topology);
-        if (eligible.isEmpty()
-                || !health.isSettled()
-                || topology.checkpoint().timestamp() == abortedCheckpointTimestamp
-                || needsNewerCheckpoint(serving, topology.checkpoint())
-                || !isHealthy(serving)) {
-            return null;
+        if (eligible.isEmpty() || !health.isSettled() || !isRunning(serving)) {
+            return 0;
         }
         int groupCount =
                 (int) eligible.stream().filter(worker -> !worker.isSpare()).count() / replicaCount;
-        if (groupCount <= serving.getGroupCount()) {
-            boolean isDraining = serving.getWorkers().stream().anyMatch(topology.drainingWorkers()::contains);
-            if (!isDraining || eligible.size() >= serving.getGroupCount() * replicaCount) {
-                return null;
-            }
-            groupCount = Math.max(1, eligible.size() / replicaCount);
+        if (groupCount > serving.getGroupCount()) {
+            return groupCount;
         }
-        return ReplicaPlacement.createLayout(topology.version() + 1, eligible, groupCount, replicaCount);
+        boolean isDraining = serving.getWorkers().stream().anyMatch(topology.drainingWorkers()::contains);
+        return isDraining && eligible.size() < serving.getGroupCount() * replicaCount
+                ? Math.max(1, eligible.size() / replicaCount)
+                : 0;
+    }
+
+    private boolean canStart(Topology topology, Layout serving) {
+        return topology.checkpoint().timestamp() != abortedCheckpointTimestamp
+                && !needsNewerCheckpoint(topology, serving);
     }
 
     private boolean hasFailed(Topology topology, Layout pending, Address worker) {
@@ -89,32 +104,28 @@ final class Rescaler {
                 || health.needsNewerCheckpoint(pending, worker, topology.checkpoint());
     }
 
-    /** A stale replica has priority over a rescaling, which would keep it waiting for a checkpoint. */
-    private boolean needsNewerCheckpoint(Layout serving, Checkpoint checkpoint) {
-        return health.getReplicas(serving)
-                        .anyMatch(replica -> replica.catalogChangeTimestamp() > checkpoint.timestamp())
+    /**
+     * A layout may not replay a catalog change or a backfill. A stale replica has priority over a rescaling, which would
+     * keep it waiting for a checkpoint.
+     */
+    private boolean needsNewerCheckpoint(Topology topology, Layout serving) {
+        Checkpoint checkpoint = topology.checkpoint();
+        long changeTimestamp = topology.getLayouts().stream()
+                .flatMap(health::getReplicas)
+                .mapToLong(ReplicaStatus::catalogChangeTimestamp)
+                .reduce(catalogTimestampSource.getAsLong(), Math::max);
+        return (changeTimestamp > 0 && changeTimestamp >= checkpoint.timestamp())
                 || serving.getWorkers().stream()
                         .anyMatch(worker -> health.needsNewerCheckpoint(serving, worker, checkpoint));
     }
 
-    /** Every group must be running, and one must be whole for {@link #canTakeOver}. */
-    private boolean isHealthy(Layout serving) {
-        Predicate<Address> isKeepingUp = worker -> health.isKeepingUp(serving, worker);
-        return serving.groups().stream().allMatch(group -> group.stream().anyMatch(isKeepingUp))
-                && serving.groups().stream().anyMatch(group -> group.stream().allMatch(isKeepingUp));
+    private boolean isRunning(Layout serving) {
+        return serving.groups().stream()
+                .allMatch(group -> group.stream().anyMatch(worker -> health.isKeepingUp(serving, worker)));
     }
 
-    /** One group whose replicas all wait at a catalog change is enough to stop the serving layout there. */
-    private boolean canTakeOver(Layout serving, Layout pending) {
-        Predicate<Address> isFenced = worker -> {
-            WorkerStatus status = health.findWorker(worker);
-            return status != null
-                    && status.topologyVersion() >= pending.generation()
-                    && health.isKeepingUp(serving, worker);
-        };
-        return serving.groups().stream().anyMatch(group -> group.stream().allMatch(isFenced))
-                && pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker))
-                && health.getReplicas(pending).allMatch(ReplicaStatus::hasFullReadableWindow);
+    private boolean canTakeOver(Layout pending) {
+        return pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker));
     }
 
     private long getObservedMillis(Layout layout) {

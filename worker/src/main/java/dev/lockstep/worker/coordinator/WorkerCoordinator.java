@@ -18,11 +18,11 @@ import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Places the workers and commits their checkpoints. One runs in each sequencer process and acts while that leads.
  *
- * <p>Its only durable state is the {@link Topology}, changed by compare-and-set, so a deposed leader changes nothing.
+ * <p>Its only durable state is the {@link Topology} and the replay bases, changed by compare-and-set, so a deposed leader changes nothing.
  * No decision affects results, which are a function of the log; a wrong suspicion costs only time.
  */
 public final class WorkerCoordinator {
@@ -48,7 +48,7 @@ public final class WorkerCoordinator {
     private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
-    private record StoredTopology(int formatVersion, Topology topology) {
+    private record StoredTopology(int formatVersion, Topology topology, List<Checkpoint> replayBases) {
         StoredTopology {
             checkArgument(formatVersion == FORMAT_VERSION, "topology formatVersion=%s is not supported", formatVersion);
         }
@@ -63,9 +63,11 @@ public final class WorkerCoordinator {
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
     private final Rescaler rescaler;
+    private final CheckpointRetention retention = new CheckpointRetention();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
     private Topology topology = Topology.INITIAL;
+    private List<Checkpoint> replayBases = List.of(Checkpoint.INITIAL);
     private boolean isCommitting;
 
     /** Starts the coordinator on the event loop of {@code sequencer}. */
@@ -76,7 +78,8 @@ public final class WorkerCoordinator {
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
-        this.rescaler = new Rescaler(environment.getClock(), health, configuration.replicaCount());
+        this.rescaler = new Rescaler(
+                environment.getClock(), health, configuration.replicaCount(), sequencer::getCatalogTimestamp);
         registerHandlers();
         environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);
     }
@@ -85,6 +88,8 @@ public final class WorkerCoordinator {
         messenger.register(Heartbeats.TYPE, this::handleHeartbeats);
         registerQuery(CoordinatorClient.GET_TOPOLOGY, version -> TopologyUpdate.forReceiver(topology, version));
         registerQuery(CoordinatorClient.GET_STATUS, _ -> new StatusBuilder(topology, health).buildStatus());
+        registerQuery(
+                CoordinatorClient.FIND_REPLAY_BASE, timestamp -> CheckpointRetention.findBase(replayBases, timestamp));
         registerQuery(CoordinatorClient.REPORT_CHECKPOINT, report -> {
             checkpoints.addReport(topology, report);
             return new Empty();
@@ -139,7 +144,9 @@ public final class WorkerCoordinator {
         }
         WorkerState state = sequencer.getWorkerState();
         if (state.version() > topology.version()) {
-            topology = CODEC.decode(state.value()).topology;
+            StoredTopology stored = CODEC.decode(state.value());
+            topology = stored.topology;
+            replayBases = stored.replayBases;
             messenger.multicast(directReporters, TopologyUpdate.TYPE, new TopologyUpdate(topology));
             directReporters.clear();
         }
@@ -199,6 +206,10 @@ public final class WorkerCoordinator {
         if (!repaired.equals(serving)) {
             return topology.withLayouts(repaired, topology.pending(), topology.retiring());
         }
+        Layout shrunk = LayoutShrinker.planLayout(topology, serving, health, configuration.replicaCount());
+        if (shrunk != null) {
+            return rollBack(topology, shrunk, "a replica group has no live worker");
+        }
         Topology next = rescaler.advanceRescaling(topology, serving);
         for (Address worker : topology.drainingWorkers()) {
             if (health.isDead(worker) && serving.findGroup(worker) < 0) {
@@ -206,7 +217,11 @@ public final class WorkerCoordinator {
             }
         }
         if (next.equals(topology)
-                && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp())) {
+                && checkpoints.startCheckpointIfDue(
+                        topology,
+                        serving,
+                        sequencer.getLatestTimestamp(),
+                        rescaler.isWaitingForCheckpoint(topology, serving))) {
             sequencer.requestCheckpoint();
         }
         return next;
@@ -222,33 +237,42 @@ public final class WorkerCoordinator {
     /** Starts a new generation, in which every worker restores the checkpoint and replays the log. */
     private static Topology rollBack(Topology current, String reason) {
         Layout serving = requireNonNull(current.serving());
+        return rollBack(current, new Layout(current.version() + 1, serving.shardsPerGroup(), serving.groups()), reason);
+    }
+
+    private static Topology rollBack(Topology current, Layout next, String reason) {
         LOGGER.warn(
                 "Rolling the workers back to checkpoint timestamp={}: {}",
                 current.checkpoint().timestamp(),
                 reason);
-        return current.withLayouts(
-                new Layout(current.version() + 1, serving.shardsPerGroup(), serving.groups()), null, null);
+        return current.withLayouts(next, null, null);
     }
 
     /** Older blobs and records stay for the replicas that are still restoring from them or replaying them. */
     private void commitCheckpoint(Layout serving, CompleteCheckpoint complete) {
         WorkerState state = sequencer.getWorkerState();
-        Set<BlobId> liveBlobs = new LinkedHashSet<>(complete.blobs());
+        List<Checkpoint> bases = CheckpointRetention.advanceBases(replayBases, complete.checkpoint());
+        Set<BlobId> liveBlobs = retention.selectBlobs(topology.checkpoint(), state.liveBlobs(), complete, bases);
         if (health.getReplicas(serving).anyMatch(replica -> replica.phase() == Phase.RESTORING)) {
             liveBlobs.addAll(state.liveBlobs());
         }
         long replayFloor = health.getReplicas(serving)
                 .filter(replica -> replica.phase() != Phase.STALE)
                 .mapToLong(ReplicaStatus::completedTimestamp)
-                .reduce(complete.checkpoint().timestamp(), Math::min);
+                .reduce(bases.getFirst().timestamp(), Math::min);
         Topology next = topology.withCheckpoint(complete.checkpoint());
-        commitState(next, Math.max(replayFloor, state.replayFloorTimestamp()), List.copyOf(liveBlobs), isCommitted -> {
-            if (!isCommitted && sequencer.getWorkerState().version() == state.version()) {
-                commands.add(new Command(
-                        current -> rollBack(current, "blobs of a new checkpoint have been collected"),
-                        new CompletableFuture<>()));
-            }
-        });
+        commitState(
+                next,
+                bases,
+                Math.max(replayFloor, state.replayFloorTimestamp()),
+                List.copyOf(liveBlobs),
+                isCommitted -> {
+                    if (!isCommitted && sequencer.getWorkerState().version() == state.version()) {
+                        commands.add(new Command(
+                                current -> rollBack(current, "blobs of a new checkpoint have been collected"),
+                                new CompletableFuture<>()));
+                    }
+                });
     }
 
     private void commitTopology(Topology next, Runnable successListener) {
@@ -258,16 +282,21 @@ public final class WorkerCoordinator {
         }
         LOGGER.info("Committing topology version={}: {}", topology.version() + 1, describeLayouts(next));
         WorkerState state = sequencer.getWorkerState();
-        commitState(next, state.replayFloorTimestamp(), state.liveBlobs(), isCommitted -> {
+        commitState(next, replayBases, state.replayFloorTimestamp(), state.liveBlobs(), isCommitted -> {
             if (isCommitted) {
                 successListener.run();
             }
         });
     }
 
-    private void commitState(Topology next, long replayFloor, List<BlobId> liveBlobs, Consumer<Boolean> listener) {
+    private void commitState(
+            Topology next,
+            List<Checkpoint> bases,
+            long replayFloor,
+            List<BlobId> liveBlobs,
+            Consumer<Boolean> listener) {
         long version = topology.version() + 1;
-        byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, next.withVersion(version)));
+        byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, next.withVersion(version), bases));
         isCommitting = true;
         environment.whenComplete(
                 sequencer.compareAndSetWorkerState(new WorkerState(version, value, replayFloor, liveBlobs)),

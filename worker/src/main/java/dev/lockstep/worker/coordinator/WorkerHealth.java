@@ -34,7 +34,6 @@ final class WorkerHealth {
     private static final int NOISE_STEP_COUNT = 4;
 
     private static final int RESPONSIVE_INTERVALS = 5;
-    private static final long QUARANTINE_MILLIS = 600_000;
 
     /** A worker was behind by {@code startLagMillis} at {@code startMillis}, and last seen behind at {@code lastMillis}. */
     private record LagEpisode(long startMillis, long startLagMillis, long lastMillis) {}
@@ -107,8 +106,13 @@ final class WorkerHealth {
 
     /** Returns whether the set of responsive workers has been unchanged for the settle time. */
     boolean isSettled() {
+        return isSettled(1);
+    }
+
+    /** Returns whether it has been unchanged for {@code factor} times the settle time. */
+    boolean isSettled(int factor) {
         return lastRefreshMillis - lastArrivalMillis
-                >= configuration.settleTime().toMillis();
+                >= factor * configuration.settleTime().toMillis();
     }
 
     @Nullable
@@ -223,7 +227,8 @@ final class WorkerHealth {
         }
         lagEpisodes.put(worker, restarted);
         if (lagMillis > episode.startLagMillis - SLACK_LAG_MILLIS) {
-            quarantineExpiryMillis.put(worker, nowMillis + QUARANTINE_MILLIS);
+            quarantineExpiryMillis.put(
+                    worker, nowMillis + configuration.getQuarantineTime().toMillis());
         }
     }
 }

@@ -142,12 +142,14 @@ public final class FeedHistory {
     }
 
     /** Reads up to about {@code maxBytes} after {@code cursor}. Throws UNAVAILABLE if this replica has nothing after it. */
-    public CompletableFuture<HistoryPage> read(ViewSelection selection, long cursor, long maxBytes) {
+    public CompletableFuture<HistoryPage> read(ViewSelection selection, long cursor, long maxBytes, boolean isForFeed) {
         if (cursor >= completedTimestamp) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE, "cursor=%d is not below completedTimestamp=%d", cursor, completedTimestamp);
         }
-        checkRetention(selection.views(), cursor);
+        if (isForFeed) {
+            checkRetention(selection.views(), cursor);
+        }
         if (cursor < startTimestamp) {
             throw createExpiredError(cursor);
         }

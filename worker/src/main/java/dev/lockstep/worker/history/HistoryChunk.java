@@ -86,7 +86,7 @@ record HistoryChunk(
             needed.add(sections.getLast());
         }
         for (int viewId : policy.retentionMillisByView().keySet()) {
-            if (viewId < viewIdLimit && policy.isRetained(viewId, throughTimestamp, ageMillis)) {
+            if (viewId < viewIdLimit && policy.isStored(viewId, throughTimestamp, ageMillis)) {
                 needed.add(getSection(viewId));
             }
         }

@@ -12,9 +12,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks the head of {@code range} for about {@code maxBytes} of history, and for at least one timestamp. */
+/**
+ * Asks the head of {@code range} for about {@code maxBytes} of history, and for at least one timestamp.
+ *
+ * @param isForFeed whether the views' retention applies; {@code AS OF} reads may use whatever is still stored
+ */
 public record HistoryRequest(
-        long generation, GroupRange range, ViewSelection selection, long afterTimestamp, long maxBytes) {
+        long generation,
+        GroupRange range,
+        ViewSelection selection,
+        long afterTimestamp,
+        long maxBytes,
+        boolean isForFeed) {
     public static final RpcType<HistoryRequest, HistoryPage> TYPE =
             RpcType.of(330, Lane.BULK, HistoryRequest.class, HistoryPage.class);
 
@@ -31,8 +40,8 @@ public record HistoryRequest(
             List<CompletableFuture<HistoryPage>> localPages) {
         List<CompletableFuture<HistoryPage>> pages = new ArrayList<>(localPages);
         for (GroupRange part : parts) {
-            HistoryRequest request =
-                    new HistoryRequest(generation, part, selection, afterTimestamp, getShareBytes(part.count()));
+            HistoryRequest request = new HistoryRequest(
+                    generation, part, selection, afterTimestamp, getShareBytes(part.count()), isForFeed);
             pages.add(caller.call(layout.getReplicas(part.head()), TYPE, request, HEDGE_DELAY));
         }
         return Futures.collectAll(pages)

@@ -2,6 +2,7 @@ package dev.lockstep.worker.history;
 
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.topology.HistoryHold;
 import java.util.ArrayList;
@@ -37,6 +38,11 @@ public record RetentionPolicy(
                 || holds.stream()
                         .anyMatch(hold -> hold.afterTimestamp() < timestamp
                                 && hold.viewIds().contains(viewId));
+    }
+
+    /** Returns whether those deltas are retained, or an {@code AS OF} read may need them after a restore. */
+    boolean isStored(int viewId, long timestamp, long ageMillis) {
+        return ageMillis <= StateStore.HISTORY_MILLIS || isRetained(viewId, timestamp, ageMillis);
     }
 
     /** Groups the views that are held or have their own retention by when they expire. */

@@ -1,12 +1,10 @@
 package dev.lockstep.worker.status;
 
-import dev.lockstep.state.StateStore;
-
 /**
  * The progress of one worker in one generation.
  *
  * @param lagMillis the distance from the completed timestamp to the newest record that the replica has seen
- * @param readableWindowMillis how far back the replica can read: less than the full window shortly after a restore
+ * @param readableWindowMillis how far back its undo logs reach; older reads are reconstructed, which is slower
  * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
  * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
@@ -21,10 +19,6 @@ public record ReplicaStatus(
         long checkpointTimestamp,
         boolean isWritingCheckpoint,
         long catalogChangeTimestamp) {
-    public boolean hasFullReadableWindow() {
-        return readableWindowMillis >= StateStore.HISTORY_MILLIS;
-    }
-
     /** A replica goes from restoring to running, and from either to stale. A stale replica is replaced by a new one. */
     public enum Phase {
         /** Loading a checkpoint. */

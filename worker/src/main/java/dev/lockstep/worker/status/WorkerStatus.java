@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  * A worker's heartbeat.
  *
  * @param isSpare whether the worker only replaces others, and never makes the cluster grow
- * @param topologyVersion the newest topology that the worker follows
  */
 public record WorkerStatus(
         Address address,
@@ -16,7 +15,6 @@ public record WorkerStatus(
         String machine,
         int threadCount,
         boolean isSpare,
-        long topologyVersion,
         long stateBytes,
         List<ReplicaStatus> replicas) {
     public @Nullable ReplicaStatus findReplica(long generation) {

@@ -37,6 +37,6 @@ class ReplicaPlacementTest {
     }
 
     private static WorkerStatus createWorker(String zone, String machine, int port, boolean isSpare) {
-        return new WorkerStatus(new Address(machine, port), zone, machine, 1, isSpare, 0, 0, List.of());
+        return new WorkerStatus(new Address(machine, port), zone, machine, 1, isSpare, 0, List.of());
     }
 }

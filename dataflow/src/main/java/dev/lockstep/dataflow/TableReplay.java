@@ -1,0 +1,125 @@
+package dev.lockstep.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.graph.PlanState;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.read.ShardReader;
+import dev.lockstep.dataflow.table.BaseTable;
+import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointRestorer;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one shard's share of one table at past timestamps, from a checkpoint and the input since. Changes are
+ * row-local, so this needs no exchange: every shard decodes all input and keeps its own rows. The rows of a keyless table
+ * are not on the same shards as in the live dataflow, so a scan must read all shards from replays of one checkpoint.
+ *
+ * <p>One thread passes the bytes of {@link #getParts} to {@link #acceptPart}, calls {@link #finishRestore}, and then
+ * alternates {@link #applyTimestamp} and {@link #read}.
+ */
+public final class TableReplay implements AutoCloseable {
+    private final ShardConfiguration configuration;
+    private final int tableId;
+    private final StateStore store;
+    private final PlanState planState;
+
+    private @Nullable CheckpointRestorer restorer;
+    private @Nullable BaseTables tables;
+    private @Nullable ShardReader reader;
+
+    /** @param manifests those of the checkpoint that overlap the shard; none for the empty state */
+    public TableReplay(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
+        this.configuration = configuration;
+        this.tableId = tableId;
+        this.store = new StateStore(new ValuePool(), configuration.memoryBudget());
+        this.planState = manifests.isEmpty()
+                ? PlanState.EMPTY
+                : PlanState.decode(manifests.getFirst().metadata());
+        if (!manifests.isEmpty()) {
+            restorer = new CheckpointRestorer(
+                    store,
+                    configuration.getRange(),
+                    manifests.stream()
+                            .map(manifest -> manifest.selectState(BaseTable.getStateName(tableId)))
+                            .toList());
+        }
+    }
+
+    public List<CheckpointManifest.Part> getParts() {
+        return restorer == null
+                ? List.of()
+                : Stream.concat(restorer.getParts().stream(), restorer.getDeferredParts().getParts().stream())
+                        .toList();
+    }
+
+    public void acceptPart(byte[] bytes) {
+        if (requireNonNull(restorer).isComplete()) {
+            restorer.getDeferredParts().acceptPart(bytes);
+        } else {
+            restorer.acceptPart(bytes);
+        }
+    }
+
+    public void finishRestore() {
+        tables = new BaseTables(store, configuration.shardIndex(), configuration.shardCount());
+        reader = new ShardReader(store, tables);
+        applyCatalog(Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog()));
+    }
+
+    /** Applies the next timestamp. {@code input} holds the segments of all shards. */
+    public void applyTimestamp(StepInput input) {
+        store.beginStep(input.timestamp());
+        if (input.catalog() != null) {
+            applyCatalog(input.catalog());
+        }
+        for (InputSegment segment : input.segments()) {
+            long hash = Hashing.combine(Hashing.combine(Hashing.SEED, input.timestamp()), segment.order());
+            getTables()
+                    .keepOwnChanges(
+                            segment.order(),
+                            segment.segment(),
+                            segment.skipCount(),
+                            Hashing.getRangeIndex(hash, configuration.shardCount()));
+        }
+        getTables().apply(_ -> {});
+        requireNonNull(reader).recordErrors(List.of());
+        store.getPool().sweep();
+    }
+
+    /** See {@link ShardReader#read}. The table is empty before its creation. */
+    public ReadPage read(ReadRequest request) {
+        return getTables().findTable(tableId) == null
+                ? ReadPage.of(new Batch(request.columns().size()), store.getPool(), ReadPage.END, List.of())
+                : requireNonNull(reader).read(request);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void applyCatalog(Catalog catalog) {
+        CatalogRelation table = catalog.findRelation(tableId);
+        if (table != null) {
+            getTables()
+                    .setCatalogs(List.of(
+                            Catalog.EMPTY.buildNextVersion().putRelation(table).build()));
+        }
+    }
+
+    private BaseTables getTables() {
+        return requireNonNull(tables, "the restore has not finished");
+    }
+}

@@ -1,0 +1,129 @@
+package dev.lockstep.dataflow.read;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.table.RowSelector;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenCustomHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a view's rows at a past timestamp t from its rows at a later one, p: view(t) = view(p) - sum of the deltas in
+ * (t, p]. Call {@link #addDeltas} for all those deltas, then {@link #rewindPage} for each page of {@link #getLaterRequest},
+ * and last {@link #pollRemovedRows} until it returns null.
+ */
+public final class ViewRewinder {
+    private static final int MAX_PAGE_ROW_COUNT = 8192;
+    private static final int ENTRY_OVERHEAD_BYTES = 48;
+
+    private final ReadRequest request;
+    private final int columnCount;
+    private final long maxSizeBytes;
+    private final Expression earlyFilter;
+    private final ValuePool pool = new ValuePool();
+
+    /** The sum of the deltas, less what has been subtracted from pages. It retains the handles of its rows. */
+    private final Object2LongLinkedOpenCustomHashMap<long[]> netWeights =
+            new Object2LongLinkedOpenCustomHashMap<>(LongArrays.HASH_STRATEGY);
+
+    /** @param maxSizeBytes limits the heap for the changed rows */
+    public ViewRewinder(ReadRequest request, int columnCount, long maxSizeBytes) {
+        this.request = request;
+        this.columnCount = columnCount;
+        this.maxSizeBytes = maxSizeBytes;
+        // A filter that can fail must see only the rows that the view had at the request's timestamp.
+        this.earlyFilter = Expressions.isFallible(request.filter())
+                ? Expressions.TRUE
+                : Expressions.bindNow(request.filter(), request.timestamp());
+    }
+
+    /** Returns the read of the view at {@code laterTimestamp}, through which the deltas are added. */
+    public ReadRequest getLaterRequest(long laterTimestamp) {
+        List<Integer> allColumns = IntStream.range(0, columnCount).boxed().toList();
+        return new ReadRequest(request.relationId(), laterTimestamp, earlyFilter, allColumns, ReadRequest.START);
+    }
+
+    /** Adds deltas in timestamp order. Throws LIMIT_EXCEEDED if too many of the selected rows have changed. */
+    public void addDeltas(List<ViewDelta> deltas) {
+        try (RowSelector selector = new RowSelector(
+                earlyFilter, deltas.stream().mapToLong(ViewDelta::rowCount).sum(), pool)) {
+            for (ViewDelta delta : deltas) {
+                Batch rows = delta.decodeRows(pool);
+                selector.selectRows(rows);
+                for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
+                    int row = (int) selector.getMatches().getWeight(index);
+                    addNetWeight(rows.copyRow(row), rows.getWeight(row));
+                }
+            }
+        }
+        pool.sweep();
+        long sizeBytes =
+                pool.getSizeBytes() + (long) netWeights.size() * (ENTRY_OVERHEAD_BYTES + columnCount * Long.BYTES);
+        if (sizeBytes > maxSizeBytes) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rows that have changed since timestamp=%d exceed maxSizeBytes=%d; select fewer rows",
+                    request.timestamp(),
+                    maxSizeBytes);
+        }
+    }
+
+    /** Returns the requested rows and columns of {@code laterPage}, without the rows that the deltas added. */
+    public ReadPage rewindPage(ReadPage laterPage) {
+        Batch laterRows = new Batch(columnCount);
+        laterPage.appendTo(laterRows, pool);
+        Batch rows = new Batch(columnCount);
+        for (int index = 0; index < laterRows.getRowCount(); index++) {
+            long[] row = laterRows.copyRow(index);
+            long addedWeight = Math.clamp(netWeights.getLong(row), 0, laterRows.getWeight(index));
+            if (addedWeight > 0) {
+                addNetWeight(row, -addedWeight);
+            }
+            if (addedWeight < laterRows.getWeight(index)) {
+                rows.appendRow(row, laterRows.getWeight(index) - addedWeight);
+            }
+        }
+        return buildPage(rows);
+    }
+
+    /** Returns a page of the rows that the deltas removed, or null after the last. */
+    public @Nullable ReadPage pollRemovedRows() {
+        Batch rows = new Batch(columnCount);
+        while (!netWeights.isEmpty() && rows.getRowCount() < MAX_PAGE_ROW_COUNT) {
+            long[] row = netWeights.firstKey();
+            long weight = netWeights.removeFirstLong();
+            checkState(weight < 0, "viewId=%s lacks a row that its history added", request.relationId());
+            rows.appendRow(row, -weight);
+        }
+        return rows.isEmpty() ? null : buildPage(rows);
+    }
+
+    private void addNetWeight(long[] row, long weight) {
+        long oldWeight = netWeights.addTo(row, weight);
+        if (oldWeight == 0) {
+            Arrays.stream(row).forEach(pool::retain);
+        } else if (oldWeight == -weight) {
+            netWeights.removeLong(row);
+            Arrays.stream(row).forEach(pool::release);
+        }
+    }
+
+    private ReadPage buildPage(Batch rows) {
+        try (PageBuilder page = new PageBuilder(request, rows.getRowCount(), pool)) {
+            page.addRows(rows);
+            return page.build(ReadPage.END, List.of());
+        } finally {
+            pool.sweep();
+        }
+    }
+}

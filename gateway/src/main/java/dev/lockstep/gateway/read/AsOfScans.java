@@ -1,0 +1,118 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.read.ReadRouting;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.query.RowScan;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.worker.client.WorkerClient;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Opens scans at timestamps that clients chose. Confined to the event loop.
+ *
+ * <p>A replica's undo logs begin at the checkpoint that it restored. If no replica of a group can read a timestamp within
+ * the window, the rows are reconstructed: a view's from its feed history, and a table's from an older checkpoint and the
+ * input since.
+ */
+final class AsOfScans {
+    private final WorkerClient workers;
+    private final Timeline timeline;
+    private final ScanRouter router;
+
+    /** The newest timestamp that a shard refused after others had returned rows. Retries skip the live shards. */
+    private long partlyCompactedTimestamp;
+
+    private final class FallbackScan implements RowScan {
+        final Snapshot snapshot;
+        final ReadRequest request;
+        RowScan scan;
+        boolean isReconstructed;
+        boolean hasReturnedPages;
+
+        FallbackScan(Snapshot snapshot, ReadRequest request) {
+            this.snapshot = snapshot;
+            this.request = request;
+            this.isReconstructed = request.timestamp() <= partlyCompactedTimestamp && isInWindow(request);
+            this.scan =
+                    isReconstructed ? openReconstruction(snapshot, request) : router.openLiveScan(snapshot, request);
+        }
+
+        @Override
+        public CompletableFuture<Result> fetchPages() {
+            return scan.fetchPages()
+                    .whenComplete((result, _) -> hasReturnedPages |= result != null)
+                    .exceptionallyCompose(failure -> handleFailure(LockstepException.from(failure)));
+        }
+
+        private CompletableFuture<Result> handleFailure(LockstepException failure) {
+            if (failure.getCode() != ErrorCode.TIMESTAMP_COMPACTED || isReconstructed || !isInWindow(request)) {
+                throw failure;
+            }
+            if (hasReturnedPages) {
+                partlyCompactedTimestamp = Math.max(partlyCompactedTimestamp, request.timestamp());
+                throw new LockstepException(ErrorCode.UNAVAILABLE, failure.getMessage() + "; repeat the read");
+            }
+            isReconstructed = true;
+            scan = openReconstruction(snapshot, request);
+            return scan.fetchPages();
+        }
+    }
+
+    AsOfScans(WorkerClient workers, Timeline timeline, ScanRouter router) {
+        this.workers = workers;
+        this.timeline = timeline;
+        this.router = router;
+    }
+
+    RowScan openScan(Snapshot snapshot, ReadRequest request) {
+        return new FallbackScan(snapshot, request);
+    }
+
+    private boolean isInWindow(ReadRequest request) {
+        return request.timestamp() >= timeline.getPublishedTimestamp() - StateStore.HISTORY_MILLIS;
+    }
+
+    private RowScan openReconstruction(Snapshot snapshot, ReadRequest request) {
+        Catalog catalog = snapshot.catalog();
+        Snapshot later = new Snapshot(Math.max(request.timestamp(), timeline.getPublishedTimestamp()), catalog);
+        if (catalog.getRelation(request.relationId()) instanceof CatalogView view) {
+            return new RewindingScan(
+                    workers,
+                    view,
+                    request,
+                    later.timestamp(),
+                    laterRequest -> router.openLiveScan(later, laterRequest));
+        }
+        if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
+            return router.openLiveScan(later, selectEarlierMissedUpdates(request, later.timestamp()));
+        }
+        OptionalLong partitionHash = ReadRouting.findPartitionHash(catalog, PhysicalPlan.EMPTY, request);
+        return new WorkerScan(position ->
+                position == null ? workers.startReplayScan(request, partitionHash) : workers.continueScan(position));
+    }
+
+    /** That table only grows, and its first column is the timestamp at which the row was added. */
+    private static ReadRequest selectEarlierMissedUpdates(ReadRequest request, long laterTimestamp) {
+        Expression isEarlier = new Expression.Call(
+                ScalarFunction.LESS_OR_EQUAL,
+                List.of(
+                        new Expression.ColumnReference(0, DataType.BIGINT),
+                        new Expression.Literal(request.timestamp(), DataType.BIGINT)),
+                DataType.BOOLEAN);
+        Expression filter = Expressions.and(isEarlier, Expressions.bindNow(request.filter(), request.timestamp()));
+        return new ReadRequest(request.relationId(), laterTimestamp, filter, request.columns(), request.position());
+    }
+}

@@ -1,0 +1,223 @@
+package dev.lockstep.worker.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.InputSegment;
+import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.dataflow.StepInput;
+import dev.lockstep.dataflow.TableReplay;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.worker.checkpoint.GroupManifest;
+import dev.lockstep.worker.checkpoint.PartPipeline;
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.worker.topology.Checkpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds a {@link TableReplay} its checkpoint, and then the log as far as reads ask for. Call it on the event loop. */
+final class ShardReplay {
+    private static final int READ_AHEAD_PART_COUNT = 4;
+    private static final int FETCH_RECORD_COUNT = 256;
+    private static final long MAX_BATCH_BYTES = 8 << 20;
+    private static final Duration FETCH_RETRY_DELAY = Duration.ofMillis(500);
+
+    private final Environment environment;
+    private final SequencerClient sequencers;
+    private final Executor executor;
+    private final BlobAccess blobs;
+
+    private long appliedTimestamp;
+    private long targetTimestamp;
+    private long lastReadMillis;
+    private boolean isRestored;
+    private boolean isApplying;
+    private boolean isClosed;
+
+    /** Confined to {@link #executor}. */
+    private @Nullable TableReplay table;
+
+    /** Starts restoring {@code base}. */
+    ShardReplay(
+            Environment environment,
+            SequencerClient sequencers,
+            Executor executor,
+            ShardConfiguration configuration,
+            int tableId,
+            Checkpoint base) {
+        this.environment = environment;
+        this.sequencers = sequencers;
+        this.executor = executor;
+        this.blobs = new BlobAccess(environment, sequencers.getLogClient());
+        this.appliedTimestamp = base.timestamp();
+        GroupManifest.readManifests(
+                blobs,
+                base,
+                group -> configuration
+                        .getRange()
+                        .overlaps(new ShardRange(group, base.manifests().size())),
+                groups -> restoreTable(configuration, tableId, GroupManifest.decodeShardManifests(groups.values())));
+    }
+
+    /** Returns a page, or throws UNAVAILABLE while the replay is on its way to the request's timestamp. */
+    CompletableFuture<ReadPage> readPage(ReadRequest request) {
+        lastReadMillis = environment.getClock().getMonotonicMillis();
+        targetTimestamp = Math.max(targetTimestamp, request.timestamp());
+        fetchRecords();
+        if (!isRestored || appliedTimestamp < request.timestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "the table is being rebuilt as of timestamp=%d after a recovery, and has reached timestamp=%d",
+                    request.timestamp(),
+                    appliedTimestamp);
+        }
+        CompletableFuture<ReadPage> result = new CompletableFuture<>();
+        submitTask(() -> {
+            try {
+                ReadPage page = getTable().read(request);
+                return () -> result.complete(page);
+            } catch (LockstepException refusal) {
+                return () -> result.completeExceptionally(refusal);
+            }
+        });
+        return result;
+    }
+
+    long getIdleMillis() {
+        return environment.getClock().getMonotonicMillis() - lastReadMillis;
+    }
+
+    void close() {
+        isClosed = true;
+        blobs.close();
+        executor.execute(this::freeState);
+    }
+
+    void freeState() {
+        if (table != null) {
+            table.close();
+            table = null;
+        }
+    }
+
+    private void restoreTable(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
+        submitTask(() -> {
+            table = new TableReplay(configuration, tableId, manifests);
+            List<CheckpointManifest.Part> parts = table.getParts();
+            return () ->
+                    PartPipeline.loadParts(blobs, parts, READ_AHEAD_PART_COUNT, this::loadPart, this::finishRestore);
+        });
+    }
+
+    private void loadPart(byte[] bytes, Runnable listener) {
+        submitTask(() -> {
+            getTable().acceptPart(bytes);
+            return listener;
+        });
+    }
+
+    private void finishRestore() {
+        submitTask(() -> {
+            getTable().finishRestore();
+            return () -> {
+                isRestored = true;
+                fetchRecords();
+            };
+        });
+    }
+
+    private void fetchRecords() {
+        if (isRestored && !isApplying && !isClosed && appliedTimestamp < targetTimestamp) {
+            isApplying = true;
+            environment.whenComplete(
+                    sequencers.fetchRecords(appliedTimestamp, FETCH_RECORD_COUNT),
+                    records -> readInput(selectBatch(records)),
+                    _ -> retryLater());
+        }
+    }
+
+    private void retryLater() {
+        environment.getScheduler().schedule(FETCH_RETRY_DELAY, () -> finishBatch(appliedTimestamp));
+    }
+
+    /** Returns the leading records, through the one that reaches the target or the size limit. */
+    private List<TimestampRecord> selectBatch(List<TimestampRecord> records) {
+        List<TimestampRecord> batch = new ArrayList<>();
+        long sizeBytes = 0;
+        for (TimestampRecord record : records) {
+            if (record.previousTimestamp() < targetTimestamp && sizeBytes < MAX_BATCH_BYTES) {
+                batch.add(record);
+                sizeBytes += record.entries().stream()
+                        .mapToLong(InputEntry::getSizeBytes)
+                        .sum();
+            }
+        }
+        return batch;
+    }
+
+    private void readInput(List<TimestampRecord> records) {
+        if (records.isEmpty()) {
+            retryLater();
+            return;
+        }
+        Futures.collectAll(records.stream().map(this::readSegments).toList())
+                .thenAccept(inputs -> submitTask(() -> {
+                    inputs.forEach(input -> getTable().applyTimestamp(input.get()));
+                    return () -> finishBatch(records.getLast().timestamp());
+                }));
+    }
+
+    /** The supplier decodes the catalog, which is too slow for the event loop. */
+    private CompletableFuture<Supplier<StepInput>> readSegments(TimestampRecord record) {
+        List<CompletableFuture<InputSegment>> segments = new ArrayList<>();
+        for (InputEntry entry : record.entries()) {
+            for (BlobSlice slice : entry.chunks()) {
+                int order = segments.size();
+                CompletableFuture<byte[]> read = new CompletableFuture<>();
+                blobs.readUntilDone(slice, Lane.BULK, read::complete);
+                segments.add(read.thenApply(bytes ->
+                        new InputSegment(order, ChangeSegment.wrap(bytes, 0, bytes.length), entry.skipCount())));
+            }
+        }
+        StoredCatalog catalog = record.catalog();
+        return Futures.collectAll(segments)
+                .thenApply(all -> () -> new StepInput(
+                        record.timestamp(), all, catalog == null ? null : CatalogCodec.decode(catalog.bytes())));
+    }
+
+    private void finishBatch(long timestamp) {
+        appliedTimestamp = timestamp;
+        isApplying = false;
+        fetchRecords();
+    }
+
+    /** Runs {@code task} on the replay's thread, and the callback that it returns on the event loop. */
+    private void submitTask(Supplier<Runnable> task) {
+        if (!isClosed) {
+            executor.execute(() -> environment.getScheduler().execute(task.get()));
+        }
+    }
+
+    private TableReplay getTable() {
+        return requireNonNull(table, "the restore has not begun");
+    }
+}
