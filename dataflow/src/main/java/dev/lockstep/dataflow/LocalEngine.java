@@ -3,11 +3,8 @@ package dev.lockstep.dataflow;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalEngine implements AutoCloseable {
     private final List<Shard> shards;
     private final @Nullable ShardThreads threads;
-    /** By stage parity and source, the payloads by destination. A stage reads those of the other parity. */
-    private final byte[][][] @Nullable [] outboxes;
-
-    /** By stage and shard, the time that the last step took. */
-    private long[][] stageNanos = new long[0][];
+    private @Nullable LocalStep lastStep;
 
     public LocalEngine(int shardCount, boolean isThreaded) {
         this(ShardConfiguration.of(0, shardCount), isThreaded);
@@ -41,7 +34,6 @@ public final class LocalEngine implements AutoCloseable {
     public LocalEngine(List<Shard> shards, boolean isThreaded) {
         this.shards = List.copyOf(shards);
         this.threads = isThreaded && shards.size() > 1 ? new ShardThreads(shards.size()) : null;
-        this.outboxes = new byte[2][shards.size()][][];
     }
 
     /** Returns the shards, for reads, checkpoints and statistics between steps. */
@@ -56,32 +48,19 @@ public final class LocalEngine implements AutoCloseable {
      * @param catalog a new catalog, or null to keep the current one
      */
     public List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
-        StepOutput[] outputs = new StepOutput[shards.size()];
-        int[] stageCounts = new int[shards.size()];
-        long[] firstNanos = runOnShards(index -> {
-            stageCounts[index] =
-                    shards.get(index).beginStep(new StepInput(timestamp, assignSegments(segments, index), catalog));
-            runStage(index, 0);
-        });
-        stageNanos = new long[stageCounts[0]][];
-        stageNanos[0] = firstNanos;
-        for (int nextStage = 1; nextStage < stageCounts[0]; nextStage++) {
-            int stage = nextStage;
-            stageNanos[stage] = runOnShards(index -> {
-                runStage(index, stage);
-                if (stage == stageCounts[0] - 1) {
-                    outputs[index] = shards.get(index).finishStep();
-                }
-            });
+        LocalStep step = new LocalStep(shards, timestamp, segments, catalog);
+        if (threads == null) {
+            step.runSequentially();
+        } else {
+            threads.runOnAll(step::runShard);
         }
-        return List.of(outputs);
+        lastStep = step;
+        return step.getOutputs();
     }
 
-    /** Returns, for each stage of the last step, the time that the shards worked in it. */
+    /** Returns the time that the shards worked in the last step: in each stage, in deferred operators, and in all. */
     public List<LongSummaryStatistics> summarizeStageNanos() {
-        return Arrays.stream(stageNanos)
-                .map(nanos -> Arrays.stream(nanos).summaryStatistics())
-                .toList();
+        return lastStep == null ? List.of() : lastStep.summarizeNanos();
     }
 
     public Catalog getActiveCatalog() {
@@ -99,40 +78,5 @@ public final class LocalEngine implements AutoCloseable {
             threads.close();
         }
         shards.forEach(Shard::close);
-    }
-
-    private List<InputSegment> assignSegments(List<ChangeSegment> segments, int shardIndex) {
-        List<InputSegment> assigned = new ArrayList<>();
-        for (int order = shardIndex; order < segments.size(); order += shards.size()) {
-            assigned.add(new InputSegment(order, segments.get(order), 0));
-        }
-        return assigned;
-    }
-
-    private void runStage(int shardIndex, int stage) {
-        List<byte[]> inbox = new ArrayList<>();
-        for (int source = 0; stage > 0 && source < shards.size(); source++) {
-            byte[] payload = outboxes[(stage - 1) % 2][source][shardIndex];
-            if (payload != null) {
-                inbox.add(payload);
-            }
-        }
-        outboxes[stage % 2][shardIndex] = shards.get(shardIndex).runStage(stage, inbox);
-    }
-
-    /** Returns each shard's time in nanoseconds. */
-    private long[] runOnShards(IntConsumer task) {
-        long[] nanos = new long[shards.size()];
-        IntConsumer timedTask = index -> {
-            long startNanos = System.nanoTime();
-            task.accept(index);
-            nanos[index] = System.nanoTime() - startNanos;
-        };
-        if (threads != null) {
-            threads.runOnAll(timedTask);
-        } else {
-            IntStream.range(0, shards.size()).forEach(timedTask);
-        }
-        return nanos;
     }
 }

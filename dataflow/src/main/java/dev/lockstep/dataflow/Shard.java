@@ -142,7 +142,8 @@ public final class Shard implements AutoCloseable {
      * Runs the next stage and returns its payloads by destination, with null for none. There is never one for this shard
      * itself, and none at all after the last stage.
      *
-     * @param inbox in any order; payloads may be concatenated or merged by a {@link PayloadCombiner}
+     * @param inbox in any order, and unchanged until the step ends; payloads may be concatenated or merged by a
+     *     {@link PayloadCombiner}
      */
     public byte[] @Nullable [] runStage(int stage, List<byte[]> inbox) {
         checkState(stage == nextStage && stage < stageCount, "stage=%s is not the next stage, %s", stage, nextStage);
@@ -162,15 +163,24 @@ public final class Shard implements AutoCloseable {
         }
         plans.finishStage(stage);
         if (nextStage < stageCount) {
-            failures.announceFailures(outbox);
+            failures.announceFailures(stage, outbox);
         }
         return outbox.takePayloads();
+    }
+
+    /**
+     * Runs one operator for which no other shard waits, and returns false if there was none. A caller uses it to fill the wait
+     * for a stage's payloads; {@link #finishStep} runs the rest.
+     */
+    public boolean runDeferredOperator() {
+        return plans.getActiveGraph().flushDeferredOperator();
     }
 
     /** Ends the timestamp, after its last stage. */
     public StepOutput finishStep() {
         checkState(stageCount > 0 && nextStage == stageCount, "stage=%s has not run", nextStage);
         stageCount = 0;
+        plans.getActiveGraph().flushDeferredOperators();
         failures.applyFailures();
         List<ViewDelta> deltas = new ArrayList<>();
         plans.getActiveGraph().getSinks().forEach(sink -> sink.takeDeltas(deltas));

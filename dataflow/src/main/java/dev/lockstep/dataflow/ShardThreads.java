@@ -3,7 +3,6 @@ package dev.lockstep.dataflow;
 import com.google.common.base.Throwables;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,13 @@ final class ShardThreads implements AutoCloseable {
 
     private final Phaser phaser;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    private IntConsumer task = _ -> {};
+    private Task task = (_, _) -> {};
+    private Phaser taskBarrier = new Phaser();
+
+    /** One shard's work. All shards are parties of {@code barrier}, which is terminated if one of them throws. */
+    interface Task {
+        void runShard(int shardIndex, Phaser barrier);
+    }
 
     ShardThreads(int shardCount) {
         phaser = new Phaser(shardCount);
@@ -26,8 +31,9 @@ final class ShardThreads implements AutoCloseable {
     }
 
     /** Returns when every shard has run {@code newTask}, and throws the first exception of any. */
-    void runOnAll(IntConsumer newTask) {
+    void runOnAll(Task newTask) {
         task = newTask;
+        taskBarrier = new Phaser(phaser.getRegisteredParties());
         awaitAllThreads();
         runTask(0);
         Throwable cause = failure.getAndSet(null);
@@ -50,19 +56,24 @@ final class ShardThreads implements AutoCloseable {
 
     private void runTask(int shardIndex) {
         try {
-            task.accept(shardIndex);
+            task.runShard(shardIndex, taskBarrier);
         } catch (RuntimeException | Error cause) {
             failure.compareAndSet(null, cause);
+            taskBarrier.forceTermination();
         }
         awaitAllThreads();
     }
 
     /** Returns false once closed. */
     private boolean awaitAllThreads() {
-        int phase = phaser.arrive();
-        for (int spin = 0; spin < MAX_SPIN_COUNT && phase >= 0 && phaser.getPhase() == phase; spin++) {
+        return awaitAdvance(phaser, phaser.arrive());
+    }
+
+    /** Waits for the end of {@code phase}, and returns false if {@code barrier} is terminated. */
+    static boolean awaitAdvance(Phaser barrier, int phase) {
+        for (int spin = 0; spin < MAX_SPIN_COUNT && phase >= 0 && barrier.getPhase() == phase; spin++) {
             Thread.onSpinWait();
         }
-        return phaser.awaitAdvance(phase) >= 0;
+        return barrier.awaitAdvance(phase) >= 0;
     }
 }

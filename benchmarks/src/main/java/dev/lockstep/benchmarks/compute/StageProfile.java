@@ -28,7 +28,7 @@ final class StageProfile {
         }
     }
 
-    /** Returns, for each stage, the mean shard's and the slowest shard's microseconds per step. */
+    /** Returns, for each part of {@link LocalEngine#summarizeStageNanos}, the mean shard's and the slowest shard's microseconds per step. */
     List<List<Long>> listMicros() {
         return stages.stream()
                 .map(time -> List.of(

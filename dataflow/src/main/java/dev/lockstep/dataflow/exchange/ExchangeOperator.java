@@ -78,7 +78,7 @@ public final class ExchangeOperator extends StreamOperator {
         }
     }
 
-    /** Accepts the body of a section from another shard; its array must stay unchanged until the stage ends. */
+    /** Accepts the body of a section from another shard; its array must stay unchanged until the step ends. */
     public void receiveSection(ByteReader body) {
         if (!hasFailed()) {
             receivedRuns.add(body);

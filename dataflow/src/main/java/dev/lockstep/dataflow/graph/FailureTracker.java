@@ -29,12 +29,18 @@ public final class FailureTracker {
         this.plans = plans;
     }
 
-    /** Tells the other shards about the operators that have failed here since the last call. */
-    public void announceFailures(Outbox outbox) {
+    /**
+     * Tells the other shards about the operators that have failed here since the last call. Replicas run deferred operators at
+     * different moments of a step, so their failures wait for the next step's stage 0.
+     */
+    public void announceFailures(int stage, Outbox outbox) {
         Set<Long> owners = shard.errors().listFailedOwners();
         announcedOwners.retainAll(owners);
         for (long owner : owners) {
-            if (announcedOwners.add(owner)) {
+            boolean isDue = stage == 0
+                    || plans.isBackfilling()
+                    || !plans.getActiveGraph().isDeferrable(owner);
+            if (isDue && announcedOwners.add(owner)) {
                 outbox.broadcastSection(shard.shardIndex(), Section.OPERATOR_FAILED, body -> body.writeLong(owner));
             }
         }

@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.join.LookupJoin;
@@ -14,8 +15,10 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,6 +41,11 @@ public final class Graph {
     private final List<StreamOperator> statefulOperators = new ArrayList<>();
     private final Set<Integer> sourceIds;
 
+    /** The operators with no exchange downstream, for whose output no other shard waits. */
+    private final Set<StreamOperator> deferrableOperators = Sets.newIdentityHashSet();
+
+    private final Deque<StreamOperator> deferredOperators = new ArrayDeque<>();
+
     /**
      * Connects operators, replacing their earlier connections.
      *
@@ -59,6 +67,14 @@ public final class Graph {
         operators.values().forEach(operator -> operator.getConsumers().clear());
         operators.forEach((id, operator) -> connectInputs(plan.nodes().get(id), operator));
         operators.forEach((id, operator) -> registerOperator(plan.nodes().get(id), operator, isBackfill));
+        for (StreamOperator operator : operators.reversed().values()) {
+            if (operator.getConsumers().stream()
+                    .map(StreamOperator.Edge::operator)
+                    .allMatch(consumer ->
+                            deferrableOperators.contains(consumer) && !(consumer instanceof ExchangeOperator))) {
+                deferrableOperators.add(operator);
+            }
+        }
     }
 
     /** Returns the nodes whose output an operator receives from its graph, which leaves out a probed base table. */
@@ -185,9 +201,41 @@ public final class Graph {
 
     /** Flushes the operators of a stage in topological order, and sends the rows of the next stage's exchanges. */
     public void finishStage(int stage) {
+        finishSending(stage);
+        flushDeferredOperators();
+    }
+
+    /** As {@link #finishStage}, but defers the operators that are not needed for sending. */
+    void finishSending(int stage) {
         if (stage < operatorsByStage.size()) {
-            operatorsByStage.get(stage).forEach(StreamOperator::finishInput);
+            for (StreamOperator operator : operatorsByStage.get(stage)) {
+                if (deferrableOperators.contains(operator)) {
+                    deferredOperators.add(operator);
+                } else {
+                    operator.finishInput();
+                }
+            }
             sendersByStage.get(stage).forEach(ExchangeOperator::finishSending);
         }
+    }
+
+    /** Flushes the first deferred operator, and returns false if there was none. */
+    public boolean flushDeferredOperator() {
+        StreamOperator operator = deferredOperators.poll();
+        if (operator != null) {
+            operator.finishInput();
+        }
+        return operator != null;
+    }
+
+    public void flushDeferredOperators() {
+        while (!deferredOperators.isEmpty()) {
+            flushDeferredOperator();
+        }
+    }
+
+    boolean isDeferrable(long owner) {
+        return deferrableOperators.stream()
+                .anyMatch(operator -> operator.getContext().getOwner() == owner);
     }
 }

@@ -121,9 +121,12 @@ public final class PlanManager {
         checkState(isReceived, "no exchange has channel=%s", section.channel());
     }
 
+    /** A backfill reads the active aggregates, so nothing is deferred during one. */
     public void finishStage(int stage) {
-        active.finishStage(stage);
-        if (pending != null) {
+        if (pending == null) {
+            active.finishSending(stage);
+        } else {
+            active.finishStage(stage);
             pending.backfill().finishStage(stage);
         }
     }

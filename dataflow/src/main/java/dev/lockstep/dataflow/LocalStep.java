@@ -1,0 +1,125 @@
+package dev.lockstep.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.plan.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.Phaser;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One timestamp of a {@link LocalEngine}: passes the payloads between its shards and collects their outputs. */
+final class LocalStep {
+    private final List<Shard> shards;
+    private final List<ShardRun> runs = new ArrayList<>();
+
+    /** One shard's part. Other shards read a stage's payloads only after the barrier that ends the stage. */
+    private static final class ShardRun {
+        final StepInput input;
+        byte[][] @Nullable [] payloadsByStage = new byte[0][][];
+        long[] stageNanos = new long[0];
+        long deferredNanos;
+
+        @Nullable
+        StepOutput output;
+
+        ShardRun(StepInput input) {
+            this.input = input;
+        }
+    }
+
+    /** @param segments in the order in which they apply; the shards take turns to decode them */
+    LocalStep(List<Shard> shards, long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
+        this.shards = shards;
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            List<InputSegment> assigned = new ArrayList<>();
+            for (int order = shardIndex; order < segments.size(); order += shards.size()) {
+                assigned.add(new InputSegment(order, segments.get(order), 0));
+            }
+            runs.add(new ShardRun(new StepInput(timestamp, assigned, catalog)));
+        }
+    }
+
+    /** Runs all shards on the calling thread. */
+    void runSequentially() {
+        int[] indexes = IntStream.range(0, shards.size()).toArray();
+        Arrays.stream(indexes).forEach(this::beginStep);
+        for (int stage = 0; stage < runs.getFirst().stageNanos.length; stage++) {
+            for (int shardIndex : indexes) {
+                runStage(shardIndex, stage);
+            }
+        }
+        Arrays.stream(indexes).forEach(this::finishStep);
+    }
+
+    /** Runs one shard, which fills the waits at {@code barrier} with its deferred operators. Ends if that is terminated. */
+    void runShard(int shardIndex, Phaser barrier) {
+        beginStep(shardIndex);
+        runStage(shardIndex, 0);
+        ShardRun run = runs.get(shardIndex);
+        for (int stage = 1; stage < run.stageNanos.length; stage++) {
+            int phase = barrier.arrive();
+            long startNanos = System.nanoTime();
+            boolean hasWork = true;
+            while (hasWork && barrier.getPhase() == phase) {
+                hasWork = shards.get(shardIndex).runDeferredOperator();
+            }
+            run.deferredNanos += System.nanoTime() - startNanos;
+            if (!ShardThreads.awaitAdvance(barrier, phase)) {
+                return;
+            }
+            runStage(shardIndex, stage);
+        }
+        finishStep(shardIndex);
+    }
+
+    List<StepOutput> getOutputs() {
+        return runs.stream().map(run -> requireNonNull(run.output)).toList();
+    }
+
+    /** Returns the shards' times in each stage, then in deferred operators and {@link Shard#finishStep}, then in all. */
+    List<LongSummaryStatistics> summarizeNanos() {
+        List<ToLongFunction<ShardRun>> parts = new ArrayList<>();
+        IntStream.range(0, runs.getFirst().stageNanos.length).forEach(stage -> parts.add(run -> run.stageNanos[stage]));
+        parts.add(run -> run.deferredNanos);
+        parts.add(run -> run.deferredNanos + Arrays.stream(run.stageNanos).sum());
+        return parts.stream()
+                .map(part -> runs.stream().mapToLong(part).summaryStatistics())
+                .toList();
+    }
+
+    private void beginStep(int shardIndex) {
+        ShardRun run = runs.get(shardIndex);
+        int stageCount = shards.get(shardIndex).beginStep(run.input);
+        run.payloadsByStage = new byte[stageCount][][];
+        run.stageNanos = new long[stageCount];
+    }
+
+    private void runStage(int shardIndex, int stage) {
+        long startNanos = System.nanoTime();
+        List<byte[]> inbox = new ArrayList<>();
+        for (int source = 0; stage > 0 && source < runs.size(); source++) {
+            byte[] @Nullable [] payloads = runs.get(source).payloadsByStage[stage - 1];
+            if (payloads[shardIndex] != null) {
+                inbox.add(payloads[shardIndex]);
+                payloads[shardIndex] = null;
+            }
+        }
+        ShardRun run = runs.get(shardIndex);
+        run.payloadsByStage[stage] = shards.get(shardIndex).runStage(stage, inbox);
+        run.stageNanos[stage] = System.nanoTime() - startNanos;
+    }
+
+    private void finishStep(int shardIndex) {
+        long startNanos = System.nanoTime();
+        ShardRun run = runs.get(shardIndex);
+        run.output = shards.get(shardIndex).finishStep();
+        run.deferredNanos += System.nanoTime() - startNanos;
+    }
+}
