@@ -35,6 +35,7 @@ public final class ColumnCodec {
     /** The dictionary index plus 1, or 0 for an empty slot. */
     private final byte[] dictionarySlots = new byte[1 << DICTIONARY_SLOT_BITS];
 
+    private final InternBatch pendingValues = new InternBatch();
     private byte[] codes = new byte[0];
     private long[] inlineWords = new long[0];
 
@@ -99,14 +100,17 @@ public final class ColumnCodec {
         if (Words.isInline(word)) {
             writer.writeByte(TAG_INLINE).writeSignedVarint(word);
         } else if (Words.isHandle(word)) {
-            writer.writeByte(TAG_HANDLE).writeBytes(pool.getBytes(word));
+            pool.writeBytes(word, writer.writeByte(TAG_HANDLE).writeVarint(pool.getByteCount(word)));
         } else {
             writer.writeByte(TAG_NULL_OR_ERROR).writeVarint(word - Words.NULL);
         }
     }
 
     public static long readWord(ByteReader reader, ValuePool pool) {
-        int tag = reader.readByte();
+        return readWord(reader.readByte(), reader, pool);
+    }
+
+    private static long readWord(int tag, ByteReader reader, ValuePool pool) {
         if (tag == TAG_HANDLE) {
             int length = reader.readVarintAsInt();
             return pool.intern(reader.getArray(), reader.skip(length), length);
@@ -229,6 +233,7 @@ public final class ColumnCodec {
         }
         writer.writeByte(EXCEPTIONS).writeVarint(count - inlineCount);
         encode(inlineWords, 0, inlineCount, pool, writer);
+        pool.prefetchHandles(words, offset, offset + count);
         int nextIndex = offset;
         for (int index = offset; index < offset + count; index++) {
             if (!Words.isInline(words[index])) {
@@ -260,6 +265,7 @@ public final class ColumnCodec {
             }
         }
         int targetIndex = offset;
+        pendingValues.clear();
         for (int remaining = exceptionCount; remaining > 0; remaining--) {
             int header = reader.readVarintAsInt();
             if (header >>> 1 > end - sourceIndex) {
@@ -268,7 +274,25 @@ public final class ColumnCodec {
             for (int gap = header >>> 1; gap > 0; gap--) {
                 words[targetIndex++] = words[sourceIndex++];
             }
-            words[targetIndex++] = (header & 1) != 0 ? Words.NULL : readWord(reader, pool);
+            if ((header & 1) != 0) {
+                words[targetIndex++] = Words.NULL;
+            } else {
+                readException(reader, words, targetIndex++, pool);
+            }
+        }
+        pendingValues.internValues(reader.getArray(), words, pool);
+    }
+
+    /** Sets {@code words[index]}, or for a handle leaves that to {@link #pendingValues}. */
+    private void readException(ByteReader reader, long[] words, int index, ValuePool pool) {
+        int tag = reader.readByte();
+        if (tag != TAG_HANDLE) {
+            words[index] = readWord(tag, reader, pool);
+            return;
+        }
+        int length = reader.readVarintAsInt();
+        if (pendingValues.addValue(reader.skip(length), length, index)) {
+            pendingValues.internValues(reader.getArray(), words, pool);
         }
     }
 }

@@ -27,6 +27,19 @@ final class PoolIndex {
         return -1;
     }
 
+    long loadHomeSlot(long hash) {
+        return slots[getHomeIndex(hash)];
+    }
+
+    /** Returns the first entry whose slot has the top bits of {@code hash}, or -1. */
+    int findCandidate(long hash) {
+        int index = getHomeIndex(hash);
+        while (slots[index] != 0 && (slots[index] ^ hash) >>> Integer.SIZE != 0) {
+            index = (index + 1) & (slots.length - 1);
+        }
+        return (int) slots[index] - 1;
+    }
+
     void add(long hash, int entry) {
         if (++entryCount > loadLimit * slots.length) {
             long[] oldSlots = slots;

@@ -1,126 +1,191 @@
 package dev.lockstep.core;
 
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Up to {@link #CAPACITY} entries of a {@link ValuePool}. A packed page keeps its short values back to back in one array,
- * so that millions of values are not millions of objects for the garbage collector; reading one then makes a copy.
+ * Up to {@link #CAPACITY} entries of a {@link ValuePool}. An entry is four adjacent words, so that one cache miss finds all of
+ * a short value, such as a text key or a UUID:
+ *
+ * <pre>
+ * | hash | reference count, then a byte: the length, SEPARATE or FREE | bytes 0 to 7, or their offset | bytes 8 to 15 |
+ * </pre>
+ *
+ * <p>Longer values are back to back in one array, so that millions of values are not millions of objects for the garbage
+ * collector. Only the longest have an array each.
  */
 final class PoolPage {
     static final int INDEX_BITS = 14;
     static final int CAPACITY = 1 << INDEX_BITS;
 
     private static final int INITIAL_CAPACITY = 16;
-    private static final int LENGTH_BITS = 7;
-    private static final int MAX_PACKED_LENGTH = (1 << LENGTH_BITS) - 1;
-    private static final int FREE = -1;
-    private static final int SEPARATE = -2;
+    private static final int ENTRY_WORDS = 4;
+    private static final int STATE = 1;
+    private static final int FIRST_BYTES = 2;
+    private static final int LAST_BYTES = 3;
+    private static final int MAX_INLINE_LENGTH = 2 * Long.BYTES;
+    private static final int MAX_PACKED_LENGTH = 127;
+    private static final int SEPARATE = 0xFE;
+    private static final int FREE = 0xFF;
 
-    private final boolean isPacked;
-
-    /** Each entry's hash, followed by its reference count. */
-    private long[] states = new long[2 * INITIAL_CAPACITY];
-
-    /** {@link #FREE}, {@link #SEPARATE}, or the offset in {@link #packedBytes} followed by the length. */
-    private int[] locations = new int[INITIAL_CAPACITY];
-
-    private byte[] @Nullable [] separateValues = new byte[0][];
+    private final boolean cachesArrays;
+    private long[] entries = new long[ENTRY_WORDS * INITIAL_CAPACITY];
+    private byte[] @Nullable [] arrays = new byte[0][];
     private byte[] packedBytes = new byte[0];
     private int packedEnd;
     private int livePackedBytes;
     private int entryLimit;
 
-    PoolPage(boolean isPacked) {
-        this.isPacked = isPacked;
+    /** @param cachesArrays whether {@link #getBytes} keeps the copy that it makes */
+    PoolPage(boolean cachesArrays) {
+        this.cachesArrays = cachesArrays;
     }
 
     long getHash(int index) {
-        return states[2 * index];
+        return entries[ENTRY_WORDS * index];
+    }
+
+    /** Loads both ends of an entry into the cache, and returns a value that depends on them. */
+    long loadEntry(int index) {
+        return entries[ENTRY_WORDS * index] + entries[ENTRY_WORDS * index + LAST_BYTES];
     }
 
     /** Changes an entry's reference count and returns the new one. */
     long addReferences(int index, int count) {
-        return states[2 * index + 1] += count;
+        return (entries[ENTRY_WORDS * index + STATE] += (long) count << Byte.SIZE) >> Byte.SIZE;
     }
 
     boolean isUnreferenced(int index) {
-        return locations[index] != FREE && states[2 * index + 1] == 0;
+        long state = entries[ENTRY_WORDS * index + STATE];
+        return state != FREE && state >> Byte.SIZE == 0;
     }
 
     byte[] getBytes(int index) {
-        int location = locations[index];
-        return location < 0
-                ? Objects.requireNonNull(separateValues[index])
-                : Arrays.copyOfRange(packedBytes, getOffset(location), getOffset(location) + getLength(location));
+        byte[] bytes = index < arrays.length ? arrays[index] : null;
+        if (bytes != null) {
+            return bytes;
+        }
+        bytes = new byte[getLengthCode(index)];
+        if (bytes.length > MAX_INLINE_LENGTH) {
+            System.arraycopy(packedBytes, getOffset(index), bytes, 0, bytes.length);
+        } else {
+            for (int position = 0; position < bytes.length; position++) {
+                bytes[position] = (byte)
+                        (entries[ENTRY_WORDS * index + FIRST_BYTES + position / Long.BYTES] >>> (position * Byte.SIZE));
+            }
+        }
+        if (cachesArrays) {
+            setArray(index, bytes);
+        }
+        return bytes;
+    }
+
+    /** Appends a value without a length prefix. */
+    void writeBytes(int index, ByteWriter writer) {
+        int length = getLengthCode(index);
+        if (length <= MAX_INLINE_LENGTH) {
+            byte[] target = writer.reserve(MAX_INLINE_LENGTH);
+            LittleEndian.setLong(target, writer.getSize(), entries[ENTRY_WORDS * index + FIRST_BYTES]);
+            LittleEndian.setLong(target, writer.getSize() + Long.BYTES, entries[ENTRY_WORDS * index + LAST_BYTES]);
+            writer.setSize(writer.getSize() + length);
+        } else if (length == SEPARATE) {
+            writer.writeRaw(getBytes(index));
+        } else {
+            writer.writeRaw(packedBytes, getOffset(index), length);
+        }
     }
 
     int getByteCount(int index) {
-        return locations[index] < 0 ? getBytes(index).length : getLength(locations[index]);
+        return getLengthCode(index) == SEPARATE ? getBytes(index).length : getLengthCode(index);
     }
 
     boolean hasBytes(int index, byte[] bytes, int offset, int length) {
-        int location = locations[index];
-        byte[] array = location < 0 ? getBytes(index) : packedBytes;
-        int start = location < 0 ? 0 : getOffset(location);
-        return Arrays.equals(array, start, start + getByteCount(index), bytes, offset, offset + length);
+        if (getByteCount(index) != length) {
+            return false;
+        }
+        if (length <= MAX_INLINE_LENGTH) {
+            return entries[ENTRY_WORDS * index + FIRST_BYTES] == readFirstBytes(bytes, offset, length)
+                    && entries[ENTRY_WORDS * index + LAST_BYTES] == readLastBytes(bytes, offset, length);
+        }
+        boolean isPacked = length <= MAX_PACKED_LENGTH;
+        int start = isPacked ? getOffset(index) : 0;
+        return Arrays.equals(
+                isPacked ? packedBytes : getBytes(index), start, start + length, bytes, offset, offset + length);
     }
 
     /** Stores a copy of the bytes at a free index, or at the next unused one. */
     void store(int index, long hash, byte[] bytes, int offset, int length) {
-        if (index == locations.length) {
-            locations = Arrays.copyOf(locations, 2 * index);
-            states = Arrays.copyOf(states, 4 * index);
+        int start = ENTRY_WORDS * index;
+        if (start == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * start);
         }
-        states[2 * index] = hash;
-        if (isPacked && length <= MAX_PACKED_LENGTH) {
+        if (length <= MAX_INLINE_LENGTH) {
+            entries[start + FIRST_BYTES] = readFirstBytes(bytes, offset, length);
+            entries[start + LAST_BYTES] = readLastBytes(bytes, offset, length);
+        } else if (length <= MAX_PACKED_LENGTH) {
             if (packedEnd + length > packedBytes.length) {
                 repack(length);
             }
-            System.arraycopy(bytes, offset, packedBytes, packedEnd, length);
-            locations[index] = (packedEnd << LENGTH_BITS) | length;
-            packedEnd += length;
+            appendPacked(index, bytes, offset, length);
             livePackedBytes += length;
         } else {
-            if (index >= separateValues.length) {
-                separateValues = Arrays.copyOf(separateValues, locations.length);
-            }
-            separateValues[index] = Arrays.copyOfRange(bytes, offset, offset + length);
-            locations[index] = SEPARATE;
+            setArray(index, Arrays.copyOfRange(bytes, offset, offset + length));
         }
+        entries[start] = hash;
+        entries[start + STATE] = length <= MAX_PACKED_LENGTH ? length : SEPARATE;
         entryLimit = Math.max(entryLimit, index + 1);
     }
 
     void free(int index) {
-        if (locations[index] == SEPARATE) {
-            separateValues[index] = null;
-        } else {
-            livePackedBytes -= getLength(locations[index]);
+        if (index < arrays.length && arrays[index] != null) {
+            arrays[index] = null;
         }
-        locations[index] = FREE;
+        livePackedBytes -= isPacked(index) ? getLengthCode(index) : 0;
+        entries[ENTRY_WORDS * index + STATE] = FREE;
+    }
+
+    private void setArray(int index, byte[] bytes) {
+        if (index >= arrays.length) {
+            arrays = Arrays.copyOf(arrays, entries.length / ENTRY_WORDS);
+        }
+        arrays[index] = bytes;
     }
 
     /** Moves the live values to a new array that has room for {@code length} more bytes, and then some. */
     private void repack(int length) {
         byte[] oldBytes = packedBytes;
-        packedBytes = new byte[livePackedBytes + livePackedBytes / 2 + length + CAPACITY];
+        packedBytes = new byte[livePackedBytes + livePackedBytes / 2 + length + entries.length];
         packedEnd = 0;
         for (int index = 0; index < entryLimit; index++) {
-            int location = locations[index];
-            if (location >= 0) {
-                System.arraycopy(oldBytes, getOffset(location), packedBytes, packedEnd, getLength(location));
-                locations[index] = (packedEnd << LENGTH_BITS) | getLength(location);
-                packedEnd += getLength(location);
+            if (isPacked(index)) {
+                appendPacked(index, oldBytes, getOffset(index), getLengthCode(index));
             }
         }
     }
 
-    private static int getOffset(int location) {
-        return location >>> LENGTH_BITS;
+    private void appendPacked(int index, byte[] bytes, int offset, int length) {
+        System.arraycopy(bytes, offset, packedBytes, packedEnd, length);
+        entries[ENTRY_WORDS * index + FIRST_BYTES] = packedEnd;
+        packedEnd += length;
     }
 
-    private static int getLength(int location) {
-        return location & MAX_PACKED_LENGTH;
+    private boolean isPacked(int index) {
+        return getLengthCode(index) > MAX_INLINE_LENGTH && getLengthCode(index) <= MAX_PACKED_LENGTH;
+    }
+
+    private int getLengthCode(int index) {
+        return (int) entries[ENTRY_WORDS * index + STATE] & 0xFF;
+    }
+
+    private int getOffset(int index) {
+        return (int) entries[ENTRY_WORDS * index + FIRST_BYTES];
+    }
+
+    private static long readFirstBytes(byte[] bytes, int offset, int length) {
+        return LittleEndian.getUnsigned(bytes, offset, Math.min(length, Long.BYTES));
+    }
+
+    private static long readLastBytes(byte[] bytes, int offset, int length) {
+        return LittleEndian.getUnsigned(bytes, offset + Long.BYTES, Math.max(0, length - Long.BYTES));
     }
 }

@@ -43,7 +43,7 @@ public final class TextWords {
     /** Appends the bytes without a length prefix and without allocating. */
     public static void writeUtf8(long word, ValuePool pool, ByteWriter writer) {
         if (Words.isHandle(word)) {
-            writer.writeRaw(pool.getBytes(word));
+            pool.writeBytes(word, writer);
         } else {
             int size = writer.getSize();
             writer.writeLong(Long.reverseBytes(word << Byte.SIZE)).setSize(size + getInlineLength(word));

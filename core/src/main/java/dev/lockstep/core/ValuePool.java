@@ -14,11 +14,16 @@ public final class ValuePool {
     private static final int PARTITION_BITS = 6;
     private static final int ENTRY_OVERHEAD_BYTES = 40;
 
-    /** The first values are likely to be the most used, so they are kept where reading them needs no copy. */
-    private static final int UNPACKED_PAGE_COUNT = 4;
+    /** The first values are likely to be the most used, so reading them makes a copy only once. */
+    private static final int CACHING_PAGE_COUNT = 4;
+
+    /** A smaller pool is in the processor's cache. */
+    private static final int MIN_PREFETCHED_ENTRY_COUNT = 8192;
+
+    private static final int PREFETCH_BLOCK_SIZE = 256;
 
     /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
-    private PoolPage[] pages = {new PoolPage(false)};
+    private PoolPage[] pages = {new PoolPage(true)};
 
     private final @Nullable PoolIndex[] partitions = new PoolIndex[1 << PARTITION_BITS];
     private final IntStack freeEntries = new IntStack();
@@ -27,13 +32,22 @@ public final class ValuePool {
     private int entryCount;
     private long contentBytes;
 
+    /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long checksum;
+
+    private int[] prefetchedEntries = new int[0];
+
     public long intern(byte[] bytes) {
         return intern(bytes, 0, bytes.length);
     }
 
     /** Returns the handle of these bytes, copying them if they are new. */
     public long intern(byte[] bytes, int offset, int length) {
-        long hash = Hashing.hashBytes(bytes, offset, length);
+        return intern(Hashing.hashBytes(bytes, offset, length), bytes, offset, length);
+    }
+
+    long intern(long hash, byte[] bytes, int offset, int length) {
         PoolIndex partition = getPartition(hash);
         int entry = partition.find(hash, bytes, offset, length, this);
         if (entry < 0) {
@@ -46,6 +60,46 @@ public final class ValuePool {
     /** Returns a handle's bytes, which the caller must not modify. */
     public byte[] getBytes(long handle) {
         return getPage(handle).getBytes(getIndex(handle));
+    }
+
+    /** Appends a handle's bytes without a length prefix and without allocating. */
+    public void writeBytes(long handle, ByteWriter writer) {
+        getPage(handle).writeBytes(getIndex(handle), writer);
+    }
+
+    /** Loads the entries of the handles among {@code words[from..to)}, so that their cache misses overlap. */
+    public void prefetchHandles(long[] words, int from, int to) {
+        long sum = 0;
+        for (int index = from; index < to && entryCount >= MIN_PREFETCHED_ENTRY_COUNT; index++) {
+            if (Words.isHandle(words[index])) {
+                sum += getPage(words[index]).loadEntry(getIndex(words[index]));
+            }
+        }
+        checksum += sum;
+    }
+
+    /** Loads the slots and then the entries that lookups of the first {@code count} hashes will read. */
+    void prefetchLookups(long[] hashes, int count) {
+        if (entryCount < MIN_PREFETCHED_ENTRY_COUNT) {
+            return;
+        }
+        if (prefetchedEntries.length < count) {
+            prefetchedEntries = new int[count];
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getPartition(hashes[index]).loadHomeSlot(hashes[index]);
+        }
+        int candidateCount = 0;
+        for (int index = 0; index < count; index++) {
+            int entry = getPartition(hashes[index]).findCandidate(hashes[index]);
+            prefetchedEntries[candidateCount] = entry;
+            candidateCount += entry < 0 ? 0 : 1;
+        }
+        for (int index = 0; index < candidateCount; index++) {
+            sum += getPage(prefetchedEntries[index]).loadEntry(getIndex(prefetchedEntries[index]));
+        }
+        checksum += sum;
     }
 
     /** Returns the length of a handle's bytes. */
@@ -85,11 +139,30 @@ public final class ValuePool {
     /** Frees every value without references, in time proportional to the candidates since the last sweep. */
     public void sweep() {
         while (!sweepCandidates.isEmpty()) {
-            int entry = sweepCandidates.pop();
-            if (getPage(entry).isUnreferenced(getIndex(entry))) {
-                removeEntry(entry);
+            int count = Math.min(sweepCandidates.size, PREFETCH_BLOCK_SIZE);
+            prefetchSweep(count);
+            for (int index = 0; index < count; index++) {
+                int entry = sweepCandidates.pop();
+                if (getPage(entry).isUnreferenced(getIndex(entry))) {
+                    removeEntry(entry);
+                }
             }
         }
+    }
+
+    /** Loads the entries of the next {@code count} candidates, and then their slots. */
+    private void prefetchSweep(int count) {
+        long sum = 0;
+        int from = entryCount < MIN_PREFETCHED_ENTRY_COUNT ? sweepCandidates.size : sweepCandidates.size - count;
+        for (int index = from; index < sweepCandidates.size; index++) {
+            int entry = sweepCandidates.elements[index];
+            sum += getPage(entry).loadEntry(getIndex(entry));
+        }
+        for (int index = from; index < sweepCandidates.size; index++) {
+            long hash = hash(Words.FIRST_HANDLE + sweepCandidates.elements[index]);
+            sum += getPartition(hash).loadHomeSlot(hash);
+        }
+        checksum += sum;
     }
 
     public int getValueCount() {
@@ -120,7 +193,7 @@ public final class ValuePool {
         int pageIndex = entry >>> PoolPage.INDEX_BITS;
         if (pageIndex == pages.length) {
             pages = Arrays.copyOf(pages, pageIndex + 1);
-            pages[pageIndex] = new PoolPage(pageIndex >= UNPACKED_PAGE_COUNT);
+            pages[pageIndex] = new PoolPage(pageIndex < CACHING_PAGE_COUNT);
         }
         pages[pageIndex].store(getIndex(entry), hash, bytes, offset, length);
         entryCount++;
