@@ -14,6 +14,7 @@ import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Adds the operator of a {@link RelationNode.Partitioned}, after the exchange that it needs. */
@@ -26,8 +27,9 @@ final class PartitionedLowering {
     /** {@code input} has exactly the columns of the relation's input. */
     static RowStream lower(RelationNode.Partitioned partitioned, RowStream input) {
         List<Expression> columns = partitioned.input().getColumns();
-        if (partitioned.operator() instanceof Operator.OrderedAggregate aggregate && needsBuckets(aggregate, input)) {
-            return aggregateInBuckets(aggregate.calls(), columns, input);
+        if (partitioned.operator() instanceof Operator.OrderedAggregate aggregate
+                && needsBuckets(aggregate, partitioned.input(), input)) {
+            return aggregateInBuckets(aggregate, columns, input);
         }
         RowStream candidates =
                 partitioned.operator() instanceof Operator.TopK topK && needsBuckets(topK, partitioned.input(), input)
@@ -44,27 +46,41 @@ final class PartitionedLowering {
                 && !input.isColocated(List.of())
                 && topK.limit() <= MAX_BUCKET_LIMIT - topK.offset()
                 && relation.getUniqueKeys().stream()
-                        .allMatch(key ->
-                                key.stream().map(relation.getColumns()::get).anyMatch(Cardinality::isHigh))
+                        .allMatch(key -> key.stream()
+                                .map(relation.getColumns()::get)
+                                .anyMatch(PartitionedLowering::mayIdentifyManyRows))
                 && relation.getColumnCount() > 0;
     }
 
-    /** So would a global minimum or maximum. */
-    private static boolean needsBuckets(Operator.OrderedAggregate aggregate, RowStream input) {
-        return aggregate.keyCount() == 0
-                && !input.isColocated(List.of())
+    /** Buckets over few rows cost only a stage, so text, which may be a code or an identifier, counts too. */
+    private static boolean mayIdentifyManyRows(Expression key) {
+        return Cardinality.isHigh(key) || key.type().isText();
+    }
+
+    /** So would a global minimum or maximum, and one per period, because the current period gets all new rows. */
+    private static boolean needsBuckets(Operator.OrderedAggregate aggregate, Relation relation, RowStream input) {
+        List<Expression> keys = (relation.getNode() instanceof RelationNode.Selection selection
+                        ? selection.outputs()
+                        : relation.getColumns())
+                .subList(0, aggregate.keyCount());
+        return keys.stream().allMatch(Cardinality::isPeriod)
+                && relation.getColumnCount() > keys.size()
+                && !input.isColocated(relation.getColumns().subList(0, keys.size()))
                 && aggregate.calls().stream().noneMatch(call -> call.function() == AggregateFunction.STRING_AGG);
     }
 
     /** Computes the extrema of each of 256 hash buckets, and then the extrema of those. */
-    private static RowStream aggregateInBuckets(List<AggregateCall> calls, List<Expression> columns, RowStream input) {
-        Expression bucket = createBucket(columns.getFirst());
-        List<Expression> bucketedColumns = Scalars.concatenate(List.of(bucket), columns);
+    private static RowStream aggregateInBuckets(
+            Operator.OrderedAggregate aggregate, List<Expression> columns, RowStream input) {
+        int keyCount = aggregate.keyCount();
+        List<AggregateCall> calls = aggregate.calls();
+        List<Expression> bucketedColumns = new ArrayList<>(columns);
+        bucketedColumns.add(keyCount, createBucket(columns.get(keyCount)));
         PhysicalPlanBuilder builder = input.builder();
-        PhysicalNode bucketed = builder.add(new Operator.Exchange(List.of(0)), input.project(bucketedColumns));
+        PhysicalNode bucketed = builder.add(new Operator.Exchange(List.of(keyCount)), input.project(bucketedColumns));
         PhysicalNode partial = builder.add(
                 new Operator.OrderedAggregate(
-                        1,
+                        keyCount + 1,
                         Scalars.mapAll(
                                 calls,
                                 call -> call.mapExpressions(argument -> Scalars.referTo(argument, bucketedColumns)))),
@@ -72,13 +88,13 @@ final class PartitionedLowering {
         List<AggregateCall> finalCalls = Scalars.mapAll(
                 Scalars.listIndexes(calls.size()),
                 index -> calls.get(index)
-                        .mapExpressions(_ ->
-                                new ColumnReference(1 + index, calls.get(index).type())));
+                        .mapExpressions(_ -> new ColumnReference(
+                                keyCount + 1 + index, calls.get(index).type())));
         return RowStream.of(
                 builder,
                 builder.add(
-                        new Operator.OrderedAggregate(0, finalCalls),
-                        builder.add(new Operator.Exchange(List.of()), partial)));
+                        new Operator.OrderedAggregate(keyCount, finalCalls),
+                        builder.add(new Operator.Exchange(Scalars.listIndexes(keyCount)), partial)));
     }
 
     private static Expression createBucket(Expression value) {
@@ -91,7 +107,7 @@ final class PartitionedLowering {
         Expression hashed = relation.getUniqueKeys().stream()
                 .flatMap(List::stream)
                 .map(columns::get)
-                .filter(Cardinality::isHigh)
+                .filter(PartitionedLowering::mayIdentifyManyRows)
                 .findFirst()
                 .orElse(columns.getFirst());
         Expression bucket = createBucket(hashed);

@@ -30,4 +30,12 @@ public final class Cardinality {
         return WIDE_KINDS.contains(expression.type().kind())
                 && !(expression instanceof Call call && BUCKETING_FUNCTIONS.contains(call.function()));
     }
+
+    /** Returns whether {@code expression} is a date or a truncated time. */
+    public static boolean isPeriod(Expression expression) {
+        return expression.type().kind() == TypeKind.DATE
+                || (expression instanceof Call call
+                        && (call.function() == ScalarFunction.DATE_TRUNC
+                                || call.function() == ScalarFunction.DATE_BIN));
+    }
 }
