@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,5 +68,27 @@ final class ValuePoolTest {
                         .mapToLong(text -> TextWords.fromString(text, largePool))
                         .toArray())
                 .isEqualTo(handles);
+    }
+
+    @Test
+    void transfersAColumnOfEveryValueLengthBetweenLargePools() {
+        ValuePool source = new ValuePool();
+        ValuePool target = new ValuePool();
+        String[] texts = IntStream.range(0, 20_000)
+                .mapToObj(index -> index / 2 + "x".repeat(index / 2 % 140))
+                .toArray(String[]::new);
+        long[] words = Stream.of(texts)
+                .mapToLong(text -> TextWords.fromString(text, source))
+                .toArray();
+        ByteWriter writer = new ByteWriter();
+        new ColumnCodec().encode(words, 0, words.length, source, writer);
+        new ColumnCodec().decode(new ByteReader(writer.toByteArray()), words, 0, words.length, target);
+        assertThat(LongStream.of(words)
+                        .mapToObj(word -> TextWords.toString(word, target))
+                        .toArray())
+                .isEqualTo(texts);
+        assertThat(target.getValueCount()).isEqualTo(source.getValueCount());
+        target.sweep();
+        assertThat(target.getSizeBytes()).isZero();
     }
 }

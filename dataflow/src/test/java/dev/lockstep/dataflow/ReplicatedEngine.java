@@ -84,6 +84,9 @@ final class ReplicatedEngine implements AutoCloseable {
                 sent.add(new ArrayList<>());
                 for (List<Shard> shards : replicas) {
                     sent.getLast().add(shards.get(index).runStage(stage, collectInbox(outboxes, index)));
+                    for (int count = random.nextInt(6); count > 0; count--) {
+                        shards.get(index).runDeferredOperator();
+                    }
                 }
             }
             outboxes = sent;

@@ -164,6 +164,16 @@ class ViewPlanningTest {
     }
 
     @Test
+    void spreadsTheExtremaOfAPeriodOverBuckets() {
+        PhysicalPlan plan = planViews(
+                "SELECT date_trunc('hour', sold_at), max(amount) FROM sales GROUP BY 1",
+                "SELECT store_id, max(amount) FROM sales GROUP BY 1");
+        assertThat(findOperators(plan, Operator.OrderedAggregate.class))
+                .extracting(Operator.OrderedAggregate::keyCount)
+                .containsExactly(2, 1, 1);
+    }
+
+    @Test
     void joinsTheGroupsOfAnAggregateThatAnotherViewNeeds() {
         PhysicalPlan plan = planViews(BY_REGION, "SELECT store_id, sum(amount) FROM sales GROUP BY 1");
 

@@ -41,6 +41,7 @@ public final class ShardThread {
     private final Executor executor;
     private final ShardConfiguration configuration;
     private volatile boolean isStepWaiting;
+    private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
 
     /** Confined to the event loop. */
@@ -223,6 +224,7 @@ public final class ShardThread {
 
     /** {@code attempt} returns null if it is blocked, and is then repeated after each deferred part. */
     private void submitStage(Supplier<@Nullable StageResult> attempt, Consumer<StageResult> receiver) {
+        isStageWaiting = true;
         executor.execute(() -> attemptStage(attempt, receiver));
     }
 
@@ -230,13 +232,23 @@ public final class ShardThread {
         if (isClosed) {
             return;
         }
+        isStageWaiting = false;
         StageResult result = attempt.get();
         if (result == null) {
             blockedStage = () -> attemptStage(attempt, receiver);
         } else {
             runOnEventLoop(() -> receiver.accept(result));
+            runDeferredOperators();
         }
         runQueuedReads();
+    }
+
+    /** Overlaps the work for which no other shard waits with the exchange. */
+    private void runDeferredOperators() {
+        boolean hasWork = true;
+        while (hasWork && !isStageWaiting) {
+            hasWork = getShard().runDeferredOperator();
+        }
     }
 
     private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
