@@ -5,7 +5,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Routes between any number of groups in a few hops, so that a group's neighbors grow only as a root of that number.
+ * Routes between any number of groups in a few hops, so that a group's neighbors grow only as its logarithm.
  *
  * <p>The distance from the source to the destination, taken around a ring, is written in a balanced odd radix, with
  * digits from {@code -radix / 2} to {@code radix / 2}. Hop {@code k} covers digit {@code k}. As the digits are
@@ -13,10 +13,10 @@ import java.util.TreeSet;
  * which is a direct all-to-all exchange.
  */
 final class ExchangeGrid {
-    /** Up to this many groups exchange directly. See journal/exchange-topology.md for both limits. */
+    /** Up to this many groups exchange directly. See journal/exchange-topology.md for this limit and the radix. */
     private static final int MAX_DIRECT_GROUP_COUNT = 9;
 
-    private static final int MAX_RADIX = 5;
+    private static final int MULTI_HOP_RADIX = 3;
 
     private final int groupCount;
     private final int hopCount;
@@ -24,16 +24,12 @@ final class ExchangeGrid {
 
     ExchangeGrid(int groupCount) {
         this.groupCount = groupCount;
-        int hops = groupCount <= MAX_DIRECT_GROUP_COUNT ? 1 : 2;
-        while (hops > 1 && IntMath.pow(MAX_RADIX, hops) < groupCount) {
+        this.radix = groupCount <= MAX_DIRECT_GROUP_COUNT ? MAX_DIRECT_GROUP_COUNT : MULTI_HOP_RADIX;
+        int hops = 1;
+        while (IntMath.pow(radix, hops) < groupCount) {
             hops++;
         }
-        int smallestRadix = 1;
-        while (IntMath.pow(smallestRadix, hops) < groupCount) {
-            smallestRadix += 2;
-        }
         this.hopCount = hops;
-        this.radix = smallestRadix;
     }
 
     int getHopCount() {

@@ -29,7 +29,7 @@ class ExchangeGridTest {
                 }
                 assertThat(position).as("groupCount=%d", groupCount).isEqualTo(destination);
             }
-            assertThat(neighborsOfZero.stream().mapToInt(Set::size).sum()).isLessThanOrEqualTo(16);
+            assertThat(neighborsOfZero.stream().mapToInt(Set::size).sum()).isLessThanOrEqualTo(12);
         }
     }
 }
