@@ -33,13 +33,14 @@ final class LeaderChannel {
      * The timing of one kind of request.
      *
      * @param overdueMillis the wait after which a leader change is suspected
+     * @param probeDivisor the members are probed at an interval of the wait so far divided by this
      * @param resendMillis the wait after which the request is presumed lost; later resends are spaced ever more widely
      * @param timeoutMillis the wait after which the request fails with {@code timeoutCode}
      */
-    record Policy(long overdueMillis, long resendMillis, long timeoutMillis, ErrorCode timeoutCode) {
-        static final Policy READ = new Policy(150, 500, 10_000, ErrorCode.UNAVAILABLE);
-        static final Policy WRITE = new Policy(150, 500, 30_000, ErrorCode.OUTCOME_UNKNOWN);
-        static final Policy BACKGROUND = new Policy(1_000, 2_000, 10_000, ErrorCode.UNAVAILABLE);
+    record Policy(long overdueMillis, int probeDivisor, long resendMillis, long timeoutMillis, ErrorCode timeoutCode) {
+        static final Policy READ = new Policy(150, 8, 500, 10_000, ErrorCode.UNAVAILABLE);
+        static final Policy WRITE = new Policy(150, 8, 500, 30_000, ErrorCode.OUTCOME_UNKNOWN);
+        static final Policy BACKGROUND = new Policy(1_000, 2, 2_000, 10_000, ErrorCode.UNAVAILABLE);
     }
 
     private final class PendingCall<Q, R> {
@@ -84,7 +85,7 @@ final class LeaderChannel {
     private List<Address> members;
     private @Nullable Address leader;
     private int leaderTerm;
-    private long nextProbeMillis = Long.MIN_VALUE;
+    private long lastProbeMillis = Long.MIN_VALUE;
     private boolean isPollScheduled;
 
     LeaderChannel(Messenger messenger, List<Address> seeds) {
@@ -134,7 +135,7 @@ final class LeaderChannel {
             return;
         }
         if (leader == null || waitMillis >= call.policy.overdueMillis) {
-            probeMembers(waitMillis);
+            probeMembers(waitMillis / call.policy.probeDivisor);
         }
         if (leader != null && getNowMillis() - call.sentMillis >= Math.max(call.policy.resendMillis, waitMillis / 2)) {
             call.sendRequest(leader);
@@ -142,12 +143,12 @@ final class LeaderChannel {
     }
 
     /** Probes less often the longer the wait, so that a large cluster does not flood the members during an outage. */
-    private void probeMembers(long waitMillis) {
-        if (getNowMillis() < nextProbeMillis) {
+    private void probeMembers(long intervalMillis) {
+        if (getNowMillis()
+                < lastProbeMillis + Math.clamp(intervalMillis, POLL_INTERVAL.toMillis(), MAX_PROBE_INTERVAL_MILLIS)) {
             return;
         }
-        nextProbeMillis =
-                getNowMillis() + Math.clamp(waitMillis / 8, POLL_INTERVAL.toMillis(), MAX_PROBE_INTERVAL_MILLIS);
+        lastProbeMillis = getNowMillis();
         for (Address member : members) {
             environment.whenComplete(
                     messenger.call(member, SequencerProtocol.FIND_LEADER, new Empty(), PROBE_TIMEOUT),

@@ -47,6 +47,7 @@ public final class SequencerClient {
     private final long incarnation;
     private Supplier<Map<String, String>> attributes = Map::of;
     private @Nullable Address recordSource;
+    private Duration heartbeatInterval = Duration.ZERO;
     private Progress progress = Progress.INITIAL;
     private Duration batchInterval = Duration.ZERO;
 
@@ -177,6 +178,11 @@ public final class SequencerClient {
         }
     }
 
+    /** Returns the interval that the leader has set for heartbeats, which grows with the cluster; zero until it answers. */
+    public Duration getHeartbeatInterval() {
+        return heartbeatInterval;
+    }
+
     public CompletableFuture<ClusterStatus> getClusterStatus() {
         return readFromLeader(SequencerProtocol.GET_STATUS, new Empty());
     }
@@ -225,14 +231,14 @@ public final class SequencerClient {
                 channel.call(SequencerProtocol.HEARTBEAT, heartbeat, Policy.BACKGROUND),
                 response -> {
                     applyHeartbeatResponse(response);
-                    Duration interval = Duration.ofMillis(response.intervalMillis());
-                    environment.getScheduler().schedule(interval, () -> sendHeartbeat(descriptor));
+                    environment.getScheduler().schedule(heartbeatInterval, () -> sendHeartbeat(descriptor));
                 },
                 _ -> sendHeartbeat(descriptor));
     }
 
     private void applyHeartbeatResponse(HeartbeatResponse response) {
         channel.setMembers(response.members());
+        heartbeatInterval = Duration.ofMillis(response.intervalMillis());
         batchInterval = Duration.ofMillis(response.batchMillis());
         logClient.updateUptime(response.uptimeMillis());
         if (response.logView() != null) {

@@ -38,6 +38,7 @@ final class SocketNetwork implements Network {
     private static final Logger LOGGER = LoggerFactory.getLogger(SocketNetwork.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final Duration ACKNOWLEDGMENT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
     private static final int MAX_UNAUTHENTICATED_COUNT = 2_048;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
@@ -214,7 +215,7 @@ final class SocketNetwork implements Network {
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(4));
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        SocketTransport.enableKeepAlive(channel, KEEP_ALIVE_INTERVAL);
         SocketTransport.setAcknowledgmentTimeout(channel, ACKNOWLEDGMENT_TIMEOUT);
         if (tls != null) {
             SslHandler handler = tls.newHandler(channel.alloc());

@@ -1,6 +1,7 @@
 package dev.lockstep.transport.runtime;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -27,6 +28,14 @@ public final class SocketTransport {
 
     public static Class<? extends Channel> getChannelClass() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /** Probes a connection that has been idle for {@code interval}, which also keeps tunnels and firewalls open for it. */
+    static void enableKeepAlive(Channel channel, Duration interval) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (Epoll.isAvailable()) {
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, Math.toIntExact(interval.toSeconds()));
+        }
     }
 
     /** Closes {@code channel} when sent data stays unacknowledged, instead of after 15 minutes of TCP retransmissions. */

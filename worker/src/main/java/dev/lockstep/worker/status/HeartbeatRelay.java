@@ -51,7 +51,7 @@ public final class HeartbeatRelay {
     }
 
     private void sendHeartbeats() {
-        long intervalMillis = Heartbeats.getIntervalMillis(topology);
+        long intervalMillis = getIntervalMillis();
         List<Heartbeats.Entry> entries =
                 new ArrayList<>(descendants.retainRecent(MAX_RELAYED_AGE_INTERVALS * intervalMillis));
         entries.add(new Heartbeats.Entry(statusSource.get(), 0));
@@ -61,6 +61,15 @@ public final class HeartbeatRelay {
         }
         messenger.multicast(destinations, Heartbeats.TYPE, new Heartbeats(topology.version(), entries));
         environment.getScheduler().schedule(Duration.ofMillis(intervalMillis), this::sendHeartbeats);
+    }
+
+    /** Without a layout all workers report directly, so the interval follows the leader's count of the nodes. */
+    private long getIntervalMillis() {
+        long maxMillis = Heartbeats.getIntervalMillis(topology);
+        return topology.serving() != null
+                ? maxMillis
+                : Math.clamp(
+                        sequencers.getHeartbeatInterval().toMillis() / 2, Heartbeats.MIN_INTERVAL_MILLIS, maxMillis);
     }
 
     private void handleHeartbeats(Address source, Heartbeats heartbeats) {

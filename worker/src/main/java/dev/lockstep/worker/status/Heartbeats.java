@@ -11,12 +11,14 @@ import java.util.List;
 public record Heartbeats(long topologyVersion, List<Entry> entries) {
     public static final MessageType<Heartbeats> TYPE = MessageType.of(340, Lane.LIVE, Heartbeats.class);
 
+    static final long MIN_INTERVAL_MILLIS = 250;
+
     /** A status that was sent {@code ageMillis} ago. */
     public record Entry(WorkerStatus status, long ageMillis) {}
 
-    /** Returns the interval between a worker's heartbeats, which is longer where they are relayed. */
+    /** Returns the longest interval between a worker's heartbeats. It is short only if the cluster is known to be small. */
     public static long getIntervalMillis(Topology topology) {
         Layout serving = topology.serving();
-        return serving == null || serving.getGroupCount() <= GroupTree.FAN_OUT ? 250 : 1_000;
+        return serving != null && serving.getGroupCount() <= GroupTree.FAN_OUT ? MIN_INTERVAL_MILLIS : 1_000;
     }
 }
