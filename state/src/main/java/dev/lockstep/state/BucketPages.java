@@ -74,6 +74,7 @@ final class BucketPages {
         for (int index = 0; index < count; index++) {
             addresses[index] = getAddress((int) addresses[index]);
         }
+        pages.prefetchRanges(count, (long) width * Long.BYTES, buffers);
         rowCount += count;
         return pageCount;
     }

@@ -165,7 +165,6 @@ public final class DeltaTable {
             }
         }
         int pageCount = pages.appendRows(leafIndexes, count, buffers.relatedRows);
-        buffers.prefetch(count, (long) width * Long.BYTES);
         addPages(leafIndexes, buffers.relatedRows, pageCount);
         for (int column = 0; column < width; column++) {
             buffers.handles.retainAll(columns[column], from, from + count, pool);

@@ -110,10 +110,8 @@ public final class RowTable {
             index.getSlots().prefetchSlots(hashes, blockSize, buffers);
             storage.appendRows(blockSize, rows, buffers.addresses);
             for (int column = 0; column < layout.getWidth(); column++) {
-                for (int offset = 0; offset < blockSize; offset++) {
-                    pool.retain(columns[column][from + offset]);
-                    Memory.putWord(buffers.addresses[offset], column, columns[column][from + offset]);
-                }
+                buffers.handles.retainAll(columns[column], from, from + blockSize, pool);
+                buffers.scatterWords(blockSize, column, columns[column], from);
             }
             index.getSlots().insertAll(hashes, rows, blockSize);
             if (groups != null) {
@@ -216,13 +214,13 @@ public final class RowTable {
         Memory.putWord(address, column, word);
     }
 
-    /** Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion. */
+    /** Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion or a batched lookup in this table, or the end of the step. */
     public long getAddress(int row) {
         return storage.getAddress(row);
     }
 
     /**
-     * Returns the row's address for direct writes of value words, until an insertion or the end of the step. The
+     * Returns the row's address for direct writes of value words, for as long as {@link #getAddress} does. The
      * caller retains and releases handles. Direct writes bypass the undo log, so the table must not be versioned.
      */
     public long beginUpdate(int row) {

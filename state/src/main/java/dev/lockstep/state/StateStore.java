@@ -95,10 +95,16 @@ public final class StateStore implements AutoCloseable {
         }
         horizon = Math.max(horizon, newHorizon);
         timestamp = newTimestamp;
+        allocator.rebalance();
         versionedTables.forEach(this::beginUndoStep);
         logs.values().forEach(log -> log.beginStep(timestamp, horizon));
         deferredFrees.removeIf(
                 free -> free.timestamp() < horizon && free.slice().getAsBoolean());
+    }
+
+    /** See {@link Allocator#rebalance}; {@link #beginStep} does this too. */
+    public void rebalanceMemory() {
+        allocator.rebalance();
     }
 
     /** Makes restored content the state at {@code restoredTimestamp}, with no history before it. */

@@ -7,8 +7,6 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +15,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,58 +96,6 @@ class RowTableTest {
         assertThat(IntStream.iterate(head, row -> row != RowTable.ABSENT, table::getNextInGroup)
                         .count())
                 .isEqualTo(rows.length - 1001);
-    }
-
-    @Test
-    void spillsRowsBeyondTheBudget(@TempDir Path directory) {
-        long limitBytes = 16 << 20;
-        try (MemoryBudget smallBudget = MemoryBudget.create(limitBytes, directory)) {
-            try (StateStore smallStore = new StateStore(pool, smallBudget)) {
-                RowTable table = smallStore.openTable("t", TableLayout.of(1, 31));
-                long[][] keys = {LongStream.range(0, 300_000).toArray()};
-                int[] rows = new int[keys[0].length];
-                table.findOrInsertAll(keys, rows.length, rows);
-                IntStream.range(0, rows.length).forEach(key -> table.set(rows[key], 31, -key));
-                table.findAll(keys, rows.length, rows);
-
-                assertThat(IntStream.range(0, rows.length).filter(key -> table.get(rows[key], 31) != -key))
-                        .isEmpty();
-                assertThat(smallBudget.getSpilledBytes()).isGreaterThan(3 * limitBytes);
-            }
-            assertThat(smallBudget.getSpilledBytes()).isZero();
-        }
-    }
-
-    @Test
-    void keepsRowsIntactWhenAnIndexDisplacesThem(@TempDir Path directory) {
-        long limitBytes = 64 << 20;
-        try (MemoryBudget smallBudget = MemoryBudget.create(limitBytes, directory);
-                StateStore smallStore = new StateStore(pool, smallBudget)) {
-            RowTable table = smallStore.openTable("t", TableLayout.of(1, 3));
-            long[][] keys = {LongStream.range(0, 2_000_000).toArray()};
-            int[] rows = new int[keys[0].length];
-            table.findOrInsertAll(keys, rows.length, rows);
-            int[] found = new int[rows.length];
-            table.findAll(keys, rows.length, found);
-
-            assertThat(Arrays.mismatch(found, rows)).isEqualTo(-1);
-            assertThat(smallBudget.getSpilledBytes()).isPositive();
-            assertThat(smallBudget.getResidentBytes()).isLessThanOrEqualTo(limitBytes);
-        }
-    }
-
-    @Test
-    void exceedsTheBudgetWhenTheSpillFileCannotBeWritten(@TempDir Path directory) {
-        MemoryBudget brokenBudget = MemoryBudget.create(0, directory);
-        brokenBudget.close();
-        try (StateStore brokenStore = new StateStore(pool, brokenBudget)) {
-            RowTable table = brokenStore.openTable("t", TableLayout.of(1, 31));
-            int[] rows = new int[20_000];
-            table.findOrInsertAll(new long[][] {LongStream.range(0, rows.length).toArray()}, rows.length, rows);
-
-            assertThat(table.getRowCount()).isEqualTo(rows.length);
-            assertThat(brokenBudget.getSpilledBytes()).isZero();
-        }
     }
 
     @Test

@@ -60,6 +60,7 @@ final class RowLoader {
     }
 
     void loadPart(ByteReader reader, long partTimestamp) {
+        store.rebalanceMemory();
         while (reader.hasRemaining()) {
             Table entry = loadedTables.get(reader.readString());
             RowBlock block = RowBlock.readFrom(reader);

@@ -2,6 +2,7 @@ package dev.lockstep.state.chunk;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Region;
+import dev.lockstep.state.memory.RegionSet;
 import dev.lockstep.state.memory.Residency;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -19,6 +20,7 @@ final class ChunkHeap {
     private static final long REGION_BYTES = 8 * Allocator.HUGE_PAGE_BYTES;
 
     private final Allocator allocator;
+    private final RegionSet regions;
     private final LongSet smallAddresses = new LongOpenHashSet();
     private final NavigableMap<Long, Extent> extentByAddress = new TreeMap<>();
     private @Nullable Extent current;
@@ -36,6 +38,7 @@ final class ChunkHeap {
 
     ChunkHeap(Allocator allocator) {
         this.allocator = allocator;
+        this.regions = allocator.createRegionSet(Residency.COLD);
     }
 
     long getSizeBytes() {
@@ -50,7 +53,7 @@ final class ChunkHeap {
             return address;
         }
         if (current == null || current.usedBytes + chunkBytes > current.region.getCapacityBytes()) {
-            current = new Extent(allocator.reserveRegion(Math.max(REGION_BYTES, chunkBytes), Residency.COLD));
+            current = new Extent(regions.reserveRegion(Math.max(REGION_BYTES, chunkBytes)));
             extentByAddress.put(current.region.getAddress(), current);
         }
         current.usedBytes += chunkBytes;
@@ -59,11 +62,9 @@ final class ChunkHeap {
         return current.region.getAddress() + current.usedBytes - chunkBytes;
     }
 
-    /** Starts reading a chunk if it is spilled, because spilled pages have no read-ahead. */
+    /** Starts reading a chunk if it is spilled. */
     void startRead(long address, long chunkBytes) {
-        if (!smallAddresses.contains(address)) {
-            extentByAddress.floorEntry(address).getValue().region.startRead(address, chunkBytes);
-        }
+        regions.startRead(address, chunkBytes);
     }
 
     void free(long address, long chunkBytes) {
@@ -75,7 +76,7 @@ final class ChunkHeap {
         Map.Entry<Long, Extent> entry = extentByAddress.floorEntry(address);
         Extent extent = entry.getValue();
         if (--extent.chunkCount == 0) {
-            allocator.freeRegion(extent.region);
+            regions.freeRegion(extent.region);
             extentByAddress.remove(entry.getKey());
             current = extent == current ? null : current;
         }
@@ -84,7 +85,7 @@ final class ChunkHeap {
     void freeAll() {
         smallAddresses.forEach((long address) -> allocator.free(address));
         smallAddresses.clear();
-        extentByAddress.values().forEach(extent -> allocator.freeRegion(extent.region));
+        extentByAddress.values().forEach(extent -> regions.freeRegion(extent.region));
         extentByAddress.clear();
     }
 }

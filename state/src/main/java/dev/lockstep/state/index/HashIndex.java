@@ -3,6 +3,7 @@ package dev.lockstep.state.index;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.Region;
+import dev.lockstep.state.memory.RegionSet;
 import dev.lockstep.state.memory.Residency;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -24,7 +25,7 @@ public final class HashIndex {
     private static final int DEPTH_BITS = 5;
 
     private final Allocator allocator;
-    private final ReadAheadPolicy readAhead = new ReadAheadPolicy();
+    private final RegionSet regions;
 
     /** By top hash bits: the partition's address, followed by its depth in the low bits. */
     private long[] directory = new long[1];
@@ -51,6 +52,7 @@ public final class HashIndex {
 
     HashIndex(Allocator allocator) {
         this.allocator = allocator;
+        this.regions = allocator.createRegionSet(Residency.HOT);
         createPartition(0, 0);
     }
 
@@ -133,9 +135,8 @@ public final class HashIndex {
             addresses[index] = getWindowAddress(hashes[index], 0);
         }
 
-        if (slotBits == MAX_SLOT_BITS && allocator.hasSpilled() && readAhead.shouldReadAhead(buffers, count)) {
-            startReads(hashes, addresses, count);
-        }
+        regions.recordAccesses(count);
+        regions.startReads(addresses, count, (long) WINDOW_SLOT_COUNT * Long.BYTES);
         if (getSizeBytes() >= ProbeBuffers.MIN_PREFETCH_BYTES) {
             buffers.prefetch(count, Long.BYTES);
         }
@@ -266,9 +267,7 @@ public final class HashIndex {
     private void grow(int hash) {
         Partition full = partitions[getDirectoryIndex(hash)];
         int slotCount = 1 << slotBits;
-        if (full.region != null) {
-            full.region.startRead(full.address, full.region.getCapacityBytes());
-        }
+        regions.startRead(full.address, (long) slotCount * Long.BYTES);
         if (slotBits < MAX_SLOT_BITS) {
             slotBits++;
             createPartition(0, 0);
@@ -294,16 +293,7 @@ public final class HashIndex {
         if (partition.region == null) {
             allocator.free(partition.address);
         } else {
-            allocator.freeRegion(partition.region);
-        }
-    }
-
-    private void startReads(int[] hashes, long[] addresses, int count) {
-        for (int index = 0; index < count; index++) {
-            Region region = partitions[getDirectoryIndex(hashes[index])].region;
-            if (region != null) {
-                region.startRead(addresses[index], (long) WINDOW_SLOT_COUNT * Long.BYTES);
-            }
+            regions.freeRegion(partition.region);
         }
     }
 
@@ -322,7 +312,7 @@ public final class HashIndex {
 
     private void createPartition(int prefix, int depth) {
         long sizeBytes = (long) Long.BYTES << slotBits;
-        Region region = slotBits == MAX_SLOT_BITS ? allocator.reserveRegion(sizeBytes, Residency.HOT) : null;
+        Region region = slotBits == MAX_SLOT_BITS ? regions.reserveRegion(sizeBytes) : null;
         if (region != null) {
             region.commit(sizeBytes);
         }

@@ -79,6 +79,7 @@ public final class KeyIndex {
      */
     public void findCandidates(int[] hashes, int[] rows, int from, int to) {
         slots.findFirstAll(hashes, rows, from, to, buffers);
+        storage.cacheRows(rows, from, to, buffers);
         storage.prefetchRows(rows, from, to, buffers);
     }
 

@@ -4,22 +4,25 @@ import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.Prefetcher;
 import dev.lockstep.state.memory.Region;
+import dev.lockstep.state.memory.RegionSet;
 import dev.lockstep.state.memory.Residency;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dense array of fixed-width rows, addressed by row id. A small array doubles on the C heap. A large one is a list
  * of regions of {@link #REGION_ROW_COUNT} rows each, so it grows without copying.
+ *
+ * <p>Once regions spill, a row moves when {@link #cacheRows} is called for it, and between steps.
  */
 public final class RowStorage {
     private static final int REGION_SHIFT = 18;
     private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
     private static final long MAX_SMALL_BYTES = 1 << 20;
-    private static final long MAX_HOT_BYTES = 32 << 20;
-
+    private static final long SCAN_WINDOW_BYTES = 512 << 10;
     private static final int INITIAL_CAPACITY = 4;
 
     private final Allocator allocator;
@@ -28,20 +31,24 @@ public final class RowStorage {
     private final List<Region> regions = new ArrayList<>();
     private final IntArrayList freeRows = new IntArrayList();
     private final RowBits liveRows = new RowBits();
-    private final ReadAheadPolicy readAhead = new ReadAheadPolicy();
+    private final RegionSet regionSet;
+    private @Nullable RowCache cache;
+    private long scanWindowAddress;
     private long[] baseAddresses;
     private int capacity = INITIAL_CAPACITY;
     private int rowLimit;
 
     public RowStorage(Allocator allocator, int wordCount) {
         this.allocator = allocator;
+        this.regionSet = allocator.createRegionSet(Residency.WARM);
         this.wordCount = Math.max(1, wordCount);
         this.rowBytes = (long) this.wordCount * Long.BYTES;
         this.baseAddresses = new long[] {allocator.allocate(capacity * rowBytes)};
     }
 
     public long getAddress(int row) {
-        return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
+        RowCache rowCache = cache;
+        return rowCache == null ? getHomeAddress(row) : rowCache.getAddress(row, getHomeAddress(row));
     }
 
     /** Returns an exclusive upper bound of all row ids that were ever allocated. */
@@ -114,11 +121,37 @@ public final class RowStorage {
         freeRows.add(row);
     }
 
+    /** Counts a block of rows that were looked up by key, and moves the spilled ones to the {@link RowCache}. */
+    public void cacheRows(int[] rows, int from, int to, ProbeBuffers buffers) {
+        regionSet.recordAccesses(to - from);
+        if (!regionSet.hasSpilled()) {
+            return;
+        }
+        if (cache == null) {
+            cache = new RowCache(allocator, regionSet, this::getHomeAddress, rowBytes);
+        }
+        RowCache rowCache = cache;
+        int count = startReads(rows, from, to, buffers);
+        for (int index = 0; index < count; index++) {
+            rowCache.admitRow(buffers.selection[index]);
+        }
+    }
+
+    /** Counts and prefetches the ranges of {@code sizeBytes} at the first {@code count} addresses of the buffers. */
+    public void prefetchRanges(int count, long sizeBytes, ProbeBuffers buffers) {
+        regionSet.recordAccesses(count);
+        regionSet.startReads(buffers.addresses, count, sizeBytes);
+        buffers.prefetch(count, sizeBytes);
+    }
+
     /**
-     * Loads a block of rows into the cache, with their misses overlapped, and leaves their addresses in the buffers. A
-     * negative id gets some valid address.
+     * Loads a block of rows into the processor's cache, with their misses overlapped, and leaves their addresses in the
+     * buffers. A negative id gets some valid address.
      */
     public void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
+        if (regionSet.hasSpilled() && startReads(rows, from, to, buffers) > 0) {
+            readAheadIfScanning(rows[from], rows[to - 1], to - from);
+        }
         long[] addresses = buffers.addresses;
         for (int index = from; index < to; index++) {
             int row = rows[index];
@@ -126,9 +159,6 @@ public final class RowStorage {
         }
         if (getSizeBytes() < ProbeBuffers.MIN_PREFETCH_BYTES) {
             return;
-        }
-        if (!regions.isEmpty() && allocator.hasSpilled() && readAhead.shouldReadAhead(buffers, to - from)) {
-            startReads(rows, from, to);
         }
         boolean isInOneLine = !regions.isEmpty() && Prefetcher.CACHE_LINE_BYTES % rowBytes == 0;
         buffers.prefetch(to - from, isInOneLine ? Long.BYTES : rowBytes);
@@ -138,17 +168,39 @@ public final class RowStorage {
         if (regions.isEmpty()) {
             allocator.free(baseAddresses[0]);
         }
-        regions.forEach(allocator::freeRegion);
+        if (cache != null) {
+            cache.free();
+        }
+        regions.forEach(regionSet::freeRegion);
         baseAddresses = new long[0];
     }
 
-    private void startReads(int[] rows, int from, int to) {
-        long previousPage = 0;
+    private long getHomeAddress(int row) {
+        return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
+    }
+
+    /** Starts reading the rows that are spilled and not cached, lists them in the buffers' selection and returns their count. */
+    private int startReads(int[] rows, int from, int to, ProbeBuffers buffers) {
+        int count = 0;
         for (int index = from; index < to; index++) {
-            int row = rows[index];
-            if (row >= 0 && getAddress(row) / Region.PAGE_BYTES != previousPage) {
-                previousPage = getAddress(row) / Region.PAGE_BYTES;
-                regions.get(row >>> REGION_SHIFT).startRead(getAddress(row), rowBytes);
+            int row = Math.max(0, rows[index]);
+            long address = getHomeAddress(row);
+            if (regions.get(row >>> REGION_SHIFT).isSpilled(address) && getAddress(row) == address) {
+                buffers.selection[count] = row;
+                buffers.addresses[count++] = address;
+            }
+        }
+        regionSet.startReads(buffers.addresses, count, rowBytes);
+        return count;
+    }
+
+    /** Starts reading the next window of rows if a block's ids are dense and ascending. */
+    private void readAheadIfScanning(int firstRow, int lastRow, int count) {
+        if (firstRow >= 0 && lastRow - firstRow >= count - 1 && lastRow - firstRow < 2 * count && count > 1) {
+            long windowAddress = (getHomeAddress(lastRow) & -SCAN_WINDOW_BYTES) + SCAN_WINDOW_BYTES;
+            if (windowAddress != scanWindowAddress) {
+                scanWindowAddress = windowAddress;
+                regionSet.startRead(windowAddress, SCAN_WINDOW_BYTES);
             }
         }
     }
@@ -175,8 +227,7 @@ public final class RowStorage {
     }
 
     private void addRegion() {
-        boolean isHot = regions.isEmpty() && REGION_ROW_COUNT * rowBytes <= MAX_HOT_BYTES;
-        Region region = allocator.reserveRegion(REGION_ROW_COUNT * rowBytes, isHot ? Residency.HOT : Residency.WARM);
+        Region region = regionSet.reserveRegion(REGION_ROW_COUNT * rowBytes);
         regions.add(region);
         baseAddresses = Arrays.copyOf(baseAddresses, regions.size());
         baseAddresses[regions.size() - 1] = region.getAddress();

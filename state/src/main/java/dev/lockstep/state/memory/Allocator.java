@@ -4,10 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.Set;
 
 /**
  * Owns one shard's native memory, so that {@link #close} frees all of it. An allocation of exactly one huge page is
@@ -23,13 +19,15 @@ public final class Allocator implements AutoCloseable {
 
     private final MemoryBudget budget;
     private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
-    private final Set<Region> regions = new HashSet<>();
-    private final SequencedSet<Region> displaceableRegions = new LinkedHashSet<>();
+    private final Placement placement;
     private final LongLinkedOpenHashSet freeBlocks = new LongLinkedOpenHashSet();
     private final Long2IntOpenHashMap usedBlockCountByPage = new Long2IntOpenHashMap();
 
+    private long cacheBytes;
+
     public Allocator(MemoryBudget budget) {
         this.budget = budget;
+        this.placement = new Placement(budget);
     }
 
     /** Returns zeroed memory that does not spill. */
@@ -51,7 +49,7 @@ public final class Allocator implements AutoCloseable {
     /** Returns {@link #BLOCK_BYTES} of uninitialized memory. */
     public long allocateBlock() {
         if (freeBlocks.isEmpty()) {
-            makeRoom();
+            placement.makeRoom();
             long page = allocate(HUGE_PAGE_BYTES);
             budget.addUndoBytes(HUGE_PAGE_BYTES);
             for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += BLOCK_BYTES) {
@@ -77,48 +75,54 @@ public final class Allocator implements AutoCloseable {
         }
     }
 
-    public Region reserveRegion(long capacityBytes, Residency residency) {
-        Region region = new Region(this, budget, capacityBytes, residency);
-        regions.add(region);
-        if (residency == Residency.WARM) {
-            displaceableRegions.add(region);
-        }
-        return region;
+    public RegionSet createRegionSet(Residency residency) {
+        return new RegionSet(placement, residency);
     }
 
-    public void freeRegion(Region region) {
-        if (regions.remove(region)) {
-            displaceableRegions.remove(region);
-            region.unmap();
-        }
+    /** Returns whether the caches of spilled rows may grow. */
+    public boolean hasCacheRoom() {
+        return budget.hasCacheRoom();
     }
 
-    /** Returns whether any memory under the same budget is in the spill file. */
-    public boolean hasSpilled() {
-        return budget.getSpilledBytes() > 0;
+    /** Returns memory for cached rows. */
+    public long allocateCacheBlock(long sizeBytes) {
+        placement.makeRoom();
+        addCacheBytes(sizeBytes);
+        return allocate(sizeBytes);
     }
 
-    /** Returns whether the budget has room for a hot page, after spilling a warm one if need be. */
-    boolean makeRoom() {
-        if (budget.hasRoom(Residency.HOT)) {
-            return true;
-        }
-        while (!displaceableRegions.isEmpty() && !displaceableRegions.getFirst().trySpillPage()) {
-            displaceableRegions.removeFirst();
-        }
-        return !displaceableRegions.isEmpty();
+    public void freeCacheBlock(long address) {
+        addCacheBytes(-sizeByAddress.get(address));
+        free(address);
+    }
+
+    /** Queues an action that frees cache blocks. {@link #rebalance} runs the oldest ones while the caches are too large. */
+    public void addCacheEviction(Runnable eviction) {
+        placement.addCacheEviction(eviction);
+    }
+
+    /**
+     * Evicts cached rows, which changes their addresses, and moves a few much-used pages back from the spill file. Call it
+     * between steps.
+     */
+    public void rebalance() {
+        placement.rebalance();
     }
 
     @Override
     public void close() {
         sizeByAddress.long2LongEntrySet().forEach(entry -> release(entry.getLongKey(), entry.getLongValue()));
         sizeByAddress.clear();
-        regions.forEach(Region::unmap);
-        regions.clear();
-        displaceableRegions.clear();
+        placement.freeAll();
+        addCacheBytes(-cacheBytes);
         freeBlocks.clear();
         budget.addUndoBytes(-usedBlockCountByPage.size() * HUGE_PAGE_BYTES);
         usedBlockCountByPage.clear();
+    }
+
+    private void addCacheBytes(long deltaBytes) {
+        cacheBytes += deltaBytes;
+        budget.addCacheBytes(deltaBytes);
     }
 
     private void release(long address, long sizeBytes) {

@@ -49,6 +49,33 @@ final class Libc {
                 Linker.Option.firstVariadicArg(4));
     }
 
+    /** Linux's process_madvise, which old kernels lack and some allow only with privileges. */
+    private static final class VectoredAdvice {
+        private static final long SYS_PIDFD_OPEN = 434;
+        private static final long SYS_PROCESS_MADVISE = 440;
+        private static final MethodHandle SYSCALL = link(
+                "syscall",
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
+        private static final long PROCESS_DESCRIPTOR = call(() -> (long)
+                SYSCALL.invokeExact(SYS_PIDFD_OPEN, ProcessHandle.current().pid(), 0L, 0L, 0L, 0L));
+
+        static boolean tryStartReads(long[] ranges, int rangeCount) {
+            try (Arena arena = Arena.ofConfined()) {
+                long vectors = arena.allocate(JAVA_LONG, 2L * rangeCount).address();
+                Memory.putWords(vectors, ranges, 0, 2 * rangeCount);
+                return call(() -> (long) SYSCALL.invokeExact(
+                                SYS_PROCESS_MADVISE,
+                                PROCESS_DESCRIPTOR,
+                                vectors,
+                                (long) rangeCount,
+                                (long) MADV_WILLNEED,
+                                0L))
+                        >= 0;
+            }
+        }
+    }
+
     private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
@@ -111,10 +138,13 @@ final class Libc {
         }
     }
 
-    /** Starts reading the file-backed pages of a range, and returns without waiting for the disk. */
-    static void startRead(long address, long sizeBytes) {
-        long pageAddress = address & -PAGE_BYTES;
-        advise(pageAddress, address + sizeBytes - pageAddress, MADV_WILLNEED);
+    /** Starts reading the file-backed pages of ranges, given as a page-aligned address and a size each. */
+    static void startReads(long[] ranges, int rangeCount) {
+        if (!IS_LINUX || !VectoredAdvice.tryStartReads(ranges, rangeCount)) {
+            for (int index = 0; index < rangeCount; index++) {
+                advise(ranges[2 * index], ranges[2 * index + 1], MADV_WILLNEED);
+            }
+        }
     }
 
     static void unmap(long address, long sizeBytes) {

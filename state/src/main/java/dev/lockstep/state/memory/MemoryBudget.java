@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The limit on one node's native state memory, shared by its shards. Rows, and then indexes, beyond it are backed by a file,
- * whose pages the kernel caches and evicts. Small tables and undo logs count towards the limit but never spill.
+ * The limit on one node's native state memory, shared by its shards. The least used pages beyond it are backed by a file,
+ * which the kernel caches. Small tables, undo logs and cached rows count towards the limit but never spill.
  * Thread-safe.
  */
 public final class MemoryBudget implements AutoCloseable {
@@ -20,12 +20,21 @@ public final class MemoryBudget implements AutoCloseable {
     /** Cold data may take one part in this many of the limit, so that history never displaces keyed rows. */
     private static final int COLD_DIVISOR = 16;
 
+    /** Cached rows are evicted down to one part in this many of the limit. */
+    private static final int CACHE_TARGET_DIVISOR = 6;
+
+    /** Within a step, cached rows may grow to one part in this many. */
+    private static final int CACHE_LIMIT_DIVISOR = 5;
+
+    private static final int HEADROOM_DIVISOR = 20;
+
     private final long limitBytes;
     private final @Nullable SpillFile spillFile;
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
     private final AtomicBoolean hasSpillFailed = new AtomicBoolean();
     private final AtomicLong undoBytes = new AtomicLong();
+    private final AtomicLong cacheBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
 
     private MemoryBudget(long limitBytes, @Nullable SpillFile spillFile) {
@@ -63,6 +72,11 @@ public final class MemoryBudget implements AutoCloseable {
         return undoBytes.get();
     }
 
+    /** Returns the part of {@link #getResidentBytes} that caches spilled rows. */
+    public long getCacheBytes() {
+        return cacheBytes.get();
+    }
+
     /** Returns the bytes of state that are backed by the spill file. */
     public long getSpilledBytes() {
         return spilledBytes.get();
@@ -72,8 +86,25 @@ public final class MemoryBudget implements AutoCloseable {
         undoBytes.addAndGet(deltaBytes);
     }
 
+    void addCacheBytes(long deltaBytes) {
+        cacheBytes.addAndGet(deltaBytes);
+    }
+
+    boolean hasCacheRoom() {
+        return cacheBytes.get() < limitBytes / CACHE_LIMIT_DIVISOR;
+    }
+
+    boolean needsCacheEviction() {
+        return cacheBytes.get() > limitBytes / CACHE_TARGET_DIVISOR;
+    }
+
     void addResidentBytes(long deltaBytes) {
         residentBytes.addAndGet(deltaBytes);
+    }
+
+    /** Returns whether more is free than the caches fluctuate by, so that a page that is loaded back can stay. */
+    boolean hasHeadroom() {
+        return residentBytes.get() + Libc.HUGE_PAGE_BYTES < limitBytes - limitBytes / HEADROOM_DIVISOR;
     }
 
     /** Returns whether one more huge page may stay in memory. */

@@ -7,28 +7,25 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * the spill file after that. Spilling changes no address.
  */
 public final class Region {
-    /** The unit in which spilled memory is read and written. */
-    public static final int PAGE_BYTES = Libc.PAGE_BYTES;
-
     private static final long RESIDENT = -1;
 
-    private final Allocator allocator;
+    private final RegionSet set;
+    private final Placement placement;
     private final MemoryBudget budget;
     private final long address;
     private final long capacityBytes;
-    private final Residency residency;
 
     /** For each committed huge page, its offset in the spill file or {@link #RESIDENT}. */
     private final LongArrayList fileOffsets = new LongArrayList();
 
     private int movedPageCount;
 
-    Region(Allocator allocator, MemoryBudget budget, long minimumCapacityBytes, Residency residency) {
-        this.allocator = allocator;
-        this.budget = budget;
+    Region(RegionSet set, Placement placement, long minimumCapacityBytes) {
+        this.set = set;
+        this.placement = placement;
+        this.budget = placement.getBudget();
         this.capacityBytes = Math.ceilDiv(minimumCapacityBytes, Libc.HUGE_PAGE_BYTES) * Libc.HUGE_PAGE_BYTES;
         this.address = Libc.mapHugePages(capacityBytes);
-        this.residency = residency;
     }
 
     public long getAddress() {
@@ -47,48 +44,72 @@ public final class Region {
     public void commit(long sizeBytes) {
         while (getCommittedBytes() < sizeBytes) {
             long pageAddress = address + getCommittedBytes();
-            boolean hasRoom = residency == Residency.HOT ? allocator.makeRoom() : budget.hasRoom(residency);
-            long fileOffset = hasRoom ? RESIDENT : budget.trySpillPage(pageAddress, false);
+            long fileOffset = placement.makeRoom(set) ? RESIDENT : budget.trySpillPage(pageAddress, false);
             fileOffsets.add(fileOffset);
-            if (fileOffset == RESIDENT) {
-                budget.addResidentPages(1, residency);
-                movedPageCount += HugePagePool.tryMovePageTo(pageAddress) ? 1 : 0;
+            countPage(fileOffset, 1);
+            if (fileOffset == RESIDENT && HugePagePool.tryMovePageTo(pageAddress)) {
+                movedPageCount++;
             }
         }
     }
 
-    /** Starts reading a committed range from the spill file, if it is there, so that several reads overlap. */
-    public void startRead(long startAddress, long sizeBytes) {
-        long endAddress = startAddress + sizeBytes - 1;
-        if (isSpilled(startAddress) || isSpilled(endAddress)) {
-            Libc.startRead(startAddress, sizeBytes);
-        }
+    /** Returns whether a committed byte is in the spill file. */
+    public boolean isSpilled(long byteAddress) {
+        return fileOffsets.getLong((int) ((byteAddress - address) / Libc.HUGE_PAGE_BYTES)) != RESIDENT;
     }
 
-    /** Moves a resident huge page to the spill file, and returns false if there is none or the disk is full. */
+    boolean hasResidentPage() {
+        return fileOffsets.contains(RESIDENT);
+    }
+
+    boolean hasSpilledPage() {
+        return findSpilledPage() >= 0;
+    }
+
+    /** Moves a resident huge page to the spill file, and returns false if the disk is full. */
     boolean trySpillPage() {
-        int index = fileOffsets.lastIndexOf(RESIDENT);
-        long fileOffset = index < 0 ? RESIDENT : budget.trySpillPage(address + index * Libc.HUGE_PAGE_BYTES, true);
+        int index = fileOffsets.indexOf(RESIDENT);
+        long fileOffset = budget.trySpillPage(address + index * Libc.HUGE_PAGE_BYTES, true);
         if (fileOffset != RESIDENT) {
             fileOffsets.set(index, fileOffset);
-            budget.addResidentPages(-1, residency);
+            set.addPages(-1, 1);
         }
         return fileOffset != RESIDENT;
+    }
+
+    /** Moves a spilled huge page back to memory. */
+    void loadPage() {
+        int index = findSpilledPage();
+        long pageAddress = address + index * Libc.HUGE_PAGE_BYTES;
+        set.startRead(pageAddress, Libc.HUGE_PAGE_BYTES);
+        long copyAddress = HugePagePool.takePage();
+        Memory.copy(pageAddress, copyAddress, Libc.HUGE_PAGE_BYTES);
+        Libc.movePages(copyAddress, pageAddress, Libc.HUGE_PAGE_BYTES);
+        budget.freeSpilledPage(fileOffsets.set(index, RESIDENT));
+        set.addPages(1, -1);
     }
 
     void unmap() {
         Libc.unmap(address, capacityBytes);
         HugePagePool.forgetMovedPages(movedPageCount);
         for (long fileOffset : fileOffsets) {
-            if (fileOffset == RESIDENT) {
-                budget.addResidentPages(-1, residency);
-            } else {
+            countPage(fileOffset, -1);
+            if (fileOffset != RESIDENT) {
                 budget.freeSpilledPage(fileOffset);
             }
         }
     }
 
-    private boolean isSpilled(long byteAddress) {
-        return fileOffsets.getLong((int) ((byteAddress - address) / Libc.HUGE_PAGE_BYTES)) != RESIDENT;
+    private void countPage(long fileOffset, int count) {
+        set.addPages(fileOffset == RESIDENT ? count : 0, fileOffset == RESIDENT ? 0 : count);
+    }
+
+    /** Returns the index of the last spilled page, or -1. */
+    private int findSpilledPage() {
+        int index = fileOffsets.size() - 1;
+        while (index >= 0 && fileOffsets.getLong(index) == RESIDENT) {
+            index--;
+        }
+        return index;
     }
 }

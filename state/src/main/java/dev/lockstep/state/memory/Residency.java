@@ -1,11 +1,18 @@
 package dev.lockstep.state.memory;
 
-/** How strong a {@link Region}'s claim to memory is when the budget is short. */
+/** How strong the claim of a {@link RegionSet} to memory is when the budget is short. */
 public enum Residency {
-    /** Indexes and the first rows of a table, which are accessed most per byte. They displace {@link #WARM} pages. */
-    HOT,
-    /** The other rows of a large table. */
-    WARM,
-    /** Data that is rarely read. It spills long before the budget is exhausted. */
-    COLD
+    /** Indexes, whose spilled pages have no cache of single entries in front of them. */
+    HOT(4),
+    /** Rows. */
+    WARM(1),
+    /** Data that is rarely read. It spills long before the budget is exhausted, and never returns. */
+    COLD(0);
+
+    /** The relative cost of an access to a spilled page. */
+    final int accessWeight;
+
+    Residency(int accessWeight) {
+        this.accessWeight = accessWeight;
+    }
 }

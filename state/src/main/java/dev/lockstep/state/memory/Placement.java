@@ -1,0 +1,110 @@
+package dev.lockstep.state.memory;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Decides which of one shard's pages are in memory when the budget is short: those of the {@link RegionSet}s with the most
+ * recent accesses per page. It affects only speed, never a result.
+ */
+final class Placement {
+    /** A page displaces only one with less than this fraction of its value, so that two sets do not trade places. */
+    private static final double DISPLACEMENT_RATIO = 0.5;
+
+    private static final long ACCESS_COUNT_PER_HALVING = 1 << 22;
+    private static final int MAX_LOADS_PER_STEP = 2;
+    private static final int MAX_EVICTIONS_PER_STEP = 16;
+    private static final Comparator<RegionSet> BY_PAGE_VALUE = Comparator.comparingDouble(RegionSet::getPageValue);
+
+    private final MemoryBudget budget;
+    private final Set<RegionSet> sets = new LinkedHashSet<>();
+    private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
+    private final ReadBatch readBatch = new ReadBatch();
+
+    Placement(MemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    ReadBatch getReadBatch() {
+        return readBatch;
+    }
+
+    void addSet(RegionSet set) {
+        sets.add(set);
+    }
+
+    void removeSet(RegionSet set) {
+        sets.remove(set);
+    }
+
+    void addCacheEviction(Runnable eviction) {
+        cacheEvictions.add(eviction);
+    }
+
+    /** Returns whether another page of {@code set} may be in memory, after spilling a less valuable one if need be. */
+    boolean makeRoom(RegionSet set) {
+        return budget.hasRoom(set.getResidency()) || tryDisplaceFor(set);
+    }
+
+    /** Spills a page, if the budget is exhausted, in favor of memory that cannot spill. */
+    void makeRoom() {
+        if (!budget.hasRoom(Residency.HOT)) {
+            trySpillBelow(Double.POSITIVE_INFINITY);
+        }
+    }
+
+    /** See {@link Allocator#rebalance}. */
+    void rebalance() {
+        long accessCount = 0;
+        for (RegionSet set : sets) {
+            accessCount += set.getAccessCount();
+        }
+        if (accessCount > ACCESS_COUNT_PER_HALVING) {
+            sets.forEach(RegionSet::halveAccessCount);
+        }
+        for (int count = 0;
+                count < MAX_EVICTIONS_PER_STEP && budget.needsCacheEviction() && !cacheEvictions.isEmpty();
+                count++) {
+            cacheEvictions.remove().run();
+        }
+        for (int count = 0;
+                count < MAX_LOADS_PER_STEP && budget.getSpilledBytes() > 0 && Libc.canMovePages();
+                count++) {
+            findLoadCandidate()
+                    .filter(set -> budget.hasHeadroom() || tryDisplaceFor(set))
+                    .ifPresent(RegionSet::loadPage);
+        }
+    }
+
+    void freeAll() {
+        List.copyOf(sets).forEach(RegionSet::freeRegions);
+        cacheEvictions.clear();
+    }
+
+    private Optional<RegionSet> findLoadCandidate() {
+        return sets.stream()
+                .filter(set -> set.hasSpilled() && set.getResidency() != Residency.COLD && set.getAccessCount() > 0)
+                .max(BY_PAGE_VALUE);
+    }
+
+    private boolean tryDisplaceFor(RegionSet set) {
+        return trySpillBelow(DISPLACEMENT_RATIO * set.getPageValue());
+    }
+
+    private boolean trySpillBelow(double pageValue) {
+        return sets.stream()
+                .filter(set -> set.hasResidentPage() && set.getPageValue() < pageValue)
+                .min(BY_PAGE_VALUE)
+                .map(RegionSet::trySpillPage)
+                .orElse(false);
+    }
+}
