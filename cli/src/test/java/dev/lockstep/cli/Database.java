@@ -14,7 +14,7 @@ import org.junit.jupiter.api.function.Executable;
 
 /** A PostgreSQL database or a Lockstep cluster. Each call has its own connection, so it survives restarts. */
 record Database(ConnectionFactory factory) {
-    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     interface ConnectionFactory {
         Connection connect() throws SQLException;

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +103,9 @@ final class KafkaLedger implements AutoCloseable {
         long maxNumber = 0;
         try (Consumer<String, String> consumer = broker.createConsumer()) {
             consumer.assign(List.of(new TopicPartition(TOPIC, partition)));
+            Instant deadline = Instant.now().plus(Database.TIMEOUT);
             while (maxNumber < committedNumber.get()) {
+                assertThat(Instant.now()).as("reading partition %d", partition).isBefore(deadline);
                 for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofSeconds(1))) {
                     long number = Long.parseLong(record.key());
                     sum += number;

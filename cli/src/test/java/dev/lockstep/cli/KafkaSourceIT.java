@@ -98,6 +98,27 @@ final class KafkaSourceIT {
     }
 
     @Test
+    void stopsIfTheTopicIsReplacedAndFilledPastItsPosition() throws Exception {
+        createTopicAndTable("replaced");
+        sendRecords("replaced", 0, formatRecord("replaced", "1"));
+        createSource("replaced", "");
+        lockstep.waitForRows("SELECT id FROM replaced", List.of("1"));
+
+        String owner = cluster.getConnectorStatus("replaced", "gateway");
+        cluster.sendSignal("STOP", owner);
+        try (Admin admin = broker.createAdmin()) {
+            admin.deleteTopics(List.of("replaced")).all().get();
+            waitUntil(() -> broker.createTopic("replaced", 1));
+            sendRecords("replaced", 0, formatRecord("replaced", "2"), formatRecord("replaced", "3"));
+        } finally {
+            cluster.sendSignal("CONT", owner);
+        }
+
+        waitForError("replaced", "was replaced");
+        assertThat(lockstep.queryRows("SELECT id FROM replaced")).containsExactly("1");
+    }
+
+    @Test
     void authenticatesWithSasl() throws Exception {
         createTopicAndTable("guarded");
         sendRecords("guarded", 0, formatRecord("guarded", "1"));

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -44,11 +46,12 @@ public final class KafkaSource implements Connector {
     @Override
     public void runAttempt() {
         try (SourceWriter writer = SourceWriter.open(context);
+                Admin admin = Admin.create(KafkaSettings.createClientSettings(context));
                 Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(
-                        KafkaSettings.createSettings(context),
+                        KafkaSettings.createConsumerSettings(context),
                         new ByteArrayDeserializer(),
                         new ByteArrayDeserializer())) {
-            copyRecords(consumer, writer);
+            copyRecords(consumer, writer, new TopicIdentity(admin, topic, writer));
         } catch (OffsetOutOfRangeException failure) {
             throw ConnectorException.createPermanent(
                     "Kafka does not have the next offsets %s: unread records were deleted, or the topic was replaced",
@@ -56,16 +59,20 @@ public final class KafkaSource implements Connector {
         }
     }
 
-    private void copyRecords(Consumer<byte[], byte[]> consumer, SourceWriter writer) {
+    private void copyRecords(Consumer<byte[], byte[]> consumer, SourceWriter writer, TopicIdentity identity) {
         RecordApplier applier = new RecordApplier(context, writer);
         IntervalTimer metadataTimer = new IntervalTimer(METADATA_INTERVAL);
         IntervalTimer reportTimer = new IntervalTimer(REPORT_INTERVAL);
-        assignPartitions(consumer, writer);
+        assignPartitions(consumer, writer, identity);
         while (!Thread.currentThread().isInterrupted()) {
-            consumer.poll(POLL_TIMEOUT).forEach(applier::applyRecord);
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+            if (!records.isEmpty()) {
+                identity.checkUnchanged();
+                records.forEach(applier::applyRecord);
+            }
             if (metadataTimer.restartIfElapsed()) {
                 writer.saveCommitted();
-                assignPartitions(consumer, writer);
+                assignPartitions(consumer, writer, identity);
             }
             writer.sendIfIdle();
             if (reportTimer.restartIfElapsed()) {
@@ -75,7 +82,7 @@ public final class KafkaSource implements Connector {
     }
 
     /** Adds new partitions, and moves positions past offsets without a record, such as transaction markers. */
-    private void assignPartitions(Consumer<byte[], byte[]> consumer, SourceWriter writer) {
+    private void assignPartitions(Consumer<byte[], byte[]> consumer, SourceWriter writer, TopicIdentity identity) {
         List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                 .map(partition -> new TopicPartition(topic, partition.partition()))
                 .toList();
@@ -86,6 +93,7 @@ public final class KafkaSource implements Connector {
         Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(partitions);
         Map<TopicPartition, Long> offsets = new HashMap<>();
         consumer.assignment().forEach(partition -> offsets.put(partition, consumer.position(partition)));
+        identity.checkUnchanged();
         consumer.assign(partitions);
         for (TopicPartition partition : partitions) {
             String positionName = Integer.toString(partition.partition());
@@ -105,6 +113,7 @@ public final class KafkaSource implements Connector {
     /** Uses the syntax of the option {@code start_offsets}. */
     static String formatOffsets(Map<String, Long> positions) {
         return positions.keySet().stream()
+                .filter(name -> !name.equals(TopicIdentity.POSITION_NAME))
                 .map(Integer::parseInt)
                 .sorted()
                 .map(partition -> partition + ":" + positions.get(partition.toString()))
