@@ -65,3 +65,20 @@ about 80. The three runs share a cluster, so the first includes JIT compilation.
 | PostgreSQL source | 200,000 transactions of 4 updates, skewed keys | 28,400; 35,900; 36,100 transactions |
 | PostgreSQL sink | Snapshot of 1M rows | 97,700; 115,300; 144,300 rows |
 | PostgreSQL sink | 250,000 updated rows | 48,800; 55,900; 60,500 rows |
+
+## Changes that logical replication does not report
+
+The first version documented these as limits, and diverged silently. The source now compares the catalog every 5 s.
+
+| Option | Outcome |
+|---|---|
+| An event trigger in PostgreSQL | Rejected on paper: it needs a superuser and objects in the user's database. |
+| A new snapshot whenever `relfilenode` changes | Rejected on paper: every `TRUNCATE` and `VACUUM FULL` would copy all tables again. |
+| Stop the source | Rejected on paper: the catalog cannot tell a harmless statement from a harmful one, so a false alarm must be cheap. |
+| **A new snapshot if the file and a copied column's catalog row both changed, or the structure did** | A false alarm costs one snapshot. |
+
+A partition that is attached, written and dropped between two checks leaves no trace in the catalog. pgoutput describes it
+directly after its root, so the source also compares those descriptions with the current partitions.
+
+The Kafka consumer does not expose topic ids, so an admin client asks for the id after each poll that returned records.
+The throughput above was measured before that request was added.

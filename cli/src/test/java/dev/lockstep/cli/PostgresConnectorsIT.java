@@ -7,6 +7,7 @@ import dev.lockstep.testing.PostgresServer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ final class PostgresConnectorsIT {
 
     @BeforeAll
     static void startServers(@TempDir Path directory) throws Exception {
-        server = PostgresServer.start("wal_level = logical");
+        server = PostgresServer.start("wal_level = logical", "max_replication_slots = 30", "max_wal_senders = 30");
         postgres = new Database(() -> server.connect("postgres"));
         postgres.execute("CREATE PUBLICATION changes FOR ALL TABLES; CREATE SCHEMA copies");
         cluster = new RunningCluster(directory);
@@ -109,6 +110,63 @@ final class PostgresConnectorsIT {
     }
 
     @Test
+    void takesANewSnapshotAfterChangesThatReplicationDoesNotReport() throws Exception {
+        Map<String, String> changesByTable = Map.of(
+                "readded", "ALTER TABLE readded DROP amount, ADD amount int",
+                "rewritten", "ALTER TABLE rewritten ALTER amount TYPE int USING amount * 100",
+                "omitted", """
+                        ALTER PUBLICATION listed DROP TABLE omitted; INSERT INTO omitted VALUES (2, 6);
+                        ALTER PUBLICATION listed ADD TABLE omitted""",
+                "attached", "ALTER TABLE attached ATTACH PARTITION attached_other FOR VALUES IN (2)",
+                "detached", "ALTER TABLE detached DETACH PARTITION detached_first",
+                "truncated", "TRUNCATE truncated_first",
+                "reverted", """
+                        CREATE TABLE reverted_third PARTITION OF reverted FOR VALUES IN (3);
+                        INSERT INTO reverted VALUES (3, 7), (1, 8); DROP TABLE reverted_third""");
+        postgres.execute("CREATE PUBLICATION listed WITH (publish_via_partition_root)");
+        for (String table : changesByTable.keySet()) {
+            boolean isPartitioned =
+                    List.of("attached", "detached", "truncated", "reverted").contains(table);
+            String definition = "CREATE TABLE %s (id int, amount int)".formatted(table);
+            lockstep.execute(definition);
+            postgres.execute(definition + (isPartitioned ? """
+                     PARTITION BY LIST (id); CREATE TABLE %1$s_first PARTITION OF %1$s FOR VALUES IN (1);
+                    CREATE TABLE %1$s_other AS SELECT 2 AS id, 6 AS amount""".formatted(table) : ""));
+            postgres.execute(
+                    "INSERT INTO %1$s VALUES (1, 5); ALTER PUBLICATION listed ADD TABLE %1$s".formatted(table));
+            createSource(table, "listed");
+            lockstep.waitForRows("SELECT * FROM " + table, List.of("1|5"));
+        }
+
+        postgres.execute(String.join(";", changesByTable.values()));
+
+        for (String table : changesByTable.keySet()) {
+            lockstep.waitForRows("SELECT * FROM " + table, postgres.queryRows("SELECT * FROM " + table));
+        }
+    }
+
+    @Test
+    void keepsStreamingThroughMaintenanceThatChangesNoRow() throws Exception {
+        createTables("CREATE TABLE maintained (id int PRIMARY KEY)");
+        postgres.execute("INSERT INTO maintained VALUES (1)");
+        createSource("maintained");
+        lockstep.waitForRows("SELECT * FROM maintained", List.of("1"));
+        String versionQuery =
+                "SELECT value FROM lockstep.source_positions WHERE name IN ('file of %1$s', 'columns of %1$s')"
+                        .formatted("maintained");
+
+        for (String change : List.of("VACUUM FULL maintained", "ALTER TABLE maintained ALTER id SET DEFAULT 0")) {
+            List<String> versions = lockstep.queryRows(versionQuery);
+            postgres.execute(change);
+            waitUntil(() ->
+                    assertThat(lockstep.queryRows(versionQuery)).isNotEmpty().isNotEqualTo(versions));
+        }
+
+        assertThat(cluster.getConnectorStatus("maintained", "state, last_error"))
+                .isEqualTo("running|null");
+    }
+
+    @Test
     void refusesTablesThatWouldLoseRowsOrDigits() throws Exception {
         postgres.execute(
                 "CREATE TABLE rounded (amount numeric(9,3)); CREATE TABLE merged (a int, b int, PRIMARY KEY (a, b))");
@@ -177,8 +235,12 @@ final class PostgresConnectorsIT {
     }
 
     private static void createSource(String table) throws SQLException {
-        lockstep.execute("CREATE SOURCE %1$s FROM postgres INTO %1$s WITH (%2$s, publication = changes)"
-                .formatted(table, getOptions()));
+        createSource(table, "changes");
+    }
+
+    private static void createSource(String table, String publication) throws SQLException {
+        lockstep.execute("CREATE SOURCE %1$s FROM postgres INTO %1$s WITH (%2$s, publication = %3$s)"
+                .formatted(table, getOptions(), publication));
     }
 
     private static void createSink(String view) throws SQLException {

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.kafka;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -27,11 +28,8 @@ record TopicIdentity(Admin admin, String topic, SourceWriter writer) {
 
     private Uuid fetchId() {
         try {
-            return admin.describeTopics(List.of(topic))
-                    .topicNameValues()
-                    .get(topic)
-                    .get()
-                    .topicId();
+            var topics = admin.describeTopics(List.of(topic)).allTopicNames().get();
+ return Objects.requireNonNull(topics.get(topic)).topicId();
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure);
         } catch (InterruptedException _) {

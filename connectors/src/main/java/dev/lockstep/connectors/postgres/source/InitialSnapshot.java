@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.core.TableDefinition;
@@ -40,7 +41,12 @@ record InitialSnapshot(PostgresDatabase database, Connection connection, SourceW
         for (TableDefinition table : publication.getTables()) {
             Publication.PublishedTable source = publication.findTable(table);
             long fingerprint = publication.mapColumns(table, source.oid()).getFingerprint();
-            new Positions(writer).putTable(table.name(), source.oid(), fingerprint);
+            TableVersion version = publication.fetchVersion(table, source.oid());
+            if (!version.isCurrent()) {
+                throw ConnectorException.createTransient(
+                        "source table \"%s\" was rewritten before the snapshot could lock it", table.name());
+            }
+            new Positions(writer).putTable(table.name(), source.oid(), fingerprint, version);
             copyRows(table, source.isPartitioned());
         }
         connection.setAutoCommit(true);

@@ -2,6 +2,8 @@ package dev.lockstep.connectors.postgres.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the messages of pgoutput's protocol version 1, which sends whole transactions in commit order. PostgreSQL's
@@ -23,7 +26,11 @@ final class PgoutputDecoder {
 
     private final SourceWriter writer;
     private final Map<Integer, ReplicatedTable> tablesByOid = new HashMap<>();
+    private final SetMultimap<String, Long> streamedPartitions = HashMultimap.create();
     private boolean isInTransaction;
+
+    /** The table that the previous message described, if any. */
+    private @Nullable ReplicatedTable describedTable;
 
     PgoutputDecoder(ConnectorContext context, SourceWriter writer) {
         this.writer = writer;
@@ -38,8 +45,14 @@ final class PgoutputDecoder {
         return isInTransaction;
     }
 
+    /** Returns the OIDs that were described directly after a table, as a partition is before its first change. */
+    SetMultimap<String, Long> getStreamedPartitions() {
+        return streamedPartitions;
+    }
+
     void applyMessage(ByteBuffer message) {
         char type = (char) message.get();
+        trackPartitions(type, message);
         switch (type) {
             case 'B' -> isInTransaction = true;
             case 'C' -> commitTransaction(message.getLong(message.position() + COMMIT_END_LSN_OFFSET));
@@ -52,6 +65,18 @@ final class PgoutputDecoder {
                 // Origins and type names do not affect rows.
             }
             default -> throw ConnectorException.createPermanent("unknown pgoutput message type='%c'", type);
+        }
+    }
+
+    private void trackPartitions(char type, ByteBuffer message) {
+        if (type == 'R') {
+            int oid = message.getInt(message.position());
+            if (describedTable != null && !tablesByOid.containsKey(oid)) {
+                streamedPartitions.put(describedTable.getName(), Integer.toUnsignedLong(oid));
+            }
+            describedTable = tablesByOid.get(oid);
+        } else if (type != 'Y') {
+            describedTable = null;
         }
     }
 

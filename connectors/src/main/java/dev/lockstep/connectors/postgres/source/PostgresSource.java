@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.source;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
@@ -39,7 +40,7 @@ public final class PostgresSource implements Connector {
             ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
             Publication publication = new Publication(context, connection);
             try (SourceWriter writer = SourceWriter.open(context)) {
-                if (writer.getPosition(Positions.LSN) == null) {
+                if (new Positions(writer).isSnapshotRequired()) {
                     new InitialSnapshot(database, connection, writer).copyTables(publication, slots, replication);
                 }
             }
@@ -47,7 +48,7 @@ public final class PostgresSource implements Connector {
                 Positions positions = new Positions(writer);
                 slots.checkSlot(positions.getSlotGeneration(), positions.getLsn());
                 slots.dropSlotsBelow(positions.getSlotGeneration());
-                publication.checkUnchanged(positions);
+                publication.checkUnchanged(positions, ImmutableSetMultimap.of());
                 PGReplicationStream stream =
                         startStream(replication, slots.getSlotName(positions.getSlotGeneration()), positions.getLsn());
                 copyChanges(stream, writer, publication);
@@ -90,7 +91,7 @@ public final class PostgresSource implements Connector {
                 decoder.applyMessage(message);
             }
             if (!decoder.isInTransaction() && checkTimer.restartIfElapsed()) {
-                publication.checkUnchanged(positions);
+                publication.checkUnchanged(positions, decoder.getStreamedPartitions());
                 // Keepalives pass the log of other tables, which the slot would otherwise retain.
                 long receivedLsn = stream.getLastReceiveLSN().asLong();
                 if (message == null && receivedLsn > positions.getLsn()) {

@@ -2,6 +2,7 @@ package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
+import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.TableDefinition;
@@ -9,6 +10,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 
 /** Checks in PostgreSQL's catalog that the publication delivers every change of the source's tables. */
 record Publication(ConnectorContext context, Connection connection) {
@@ -63,14 +65,33 @@ record Publication(ConnectorContext context, Connection connection) {
         return new TableMapping(table, columns, true);
     }
 
-    /** Detects the changes that the stream does not announce, such as a dropped or unpublished table. */
-    void checkUnchanged(Positions positions) throws SQLException {
+    TableVersion fetchVersion(TableDefinition table, long oid) throws SQLException {
+        return TableVersion.fetchVersion(connection, context.getOption("publication"), table, oid);
+    }
+
+    /**
+     * Detects the changes that the stream does not announce. An incompatible schema stops the source; rows that may
+     * have changed unreported start a new snapshot.
+     *
+     * @param streamedPartitions by table name, the partitions whose changes have arrived, which may be detached again
+     */
+    void checkUnchanged(Positions positions, SetMultimap<String, Long> streamedPartitions) throws SQLException {
         for (TableDefinition table : getTables()) {
-            long oid = findTable(table).oid();
+            PublishedTable source = findTable(table);
+            long oid = source.oid();
             if (oid != positions.getOid(table.name())) {
                 throw TableMapping.createSchemaError(table, "was replaced after the snapshot");
             }
             mapColumns(table, oid).checkFingerprint(table, positions);
+            TableVersion version = fetchVersion(table, oid);
+            boolean hasDetachedPartition = source.isPartitioned()
+                    && !Set.copyOf(version.partitionOids()).containsAll(streamedPartitions.get(table.name()));
+            if (hasDetachedPartition || !positions.advanceVersion(table.name(), version)) {
+                positions.requireSnapshot();
+                throw ConnectorException.createTransient(
+                        "source table \"%s\" has changed outside of logical replication; taking a new snapshot",
+                        table.name());
+            }
         }
     }
 }

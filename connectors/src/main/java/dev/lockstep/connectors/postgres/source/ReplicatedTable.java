@@ -41,6 +41,10 @@ final class ReplicatedTable {
         this.target = new TableWriter(table, writer);
     }
 
+    String getName() {
+        return table.name();
+    }
+
     int getColumnCount() {
         return table.columns().size();
     }

@@ -1,8 +1,5 @@
 package dev.lockstep.connectors.postgres.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.TableDefinition;
@@ -52,8 +49,7 @@ final class TableMapping {
             targetIndexes[sourceIndex] = index;
             representations.add(source.describeRepresentation());
         }
-        fingerprint =
-                Hashing.sha256().hashString(representations.toString(), UTF_8).asLong();
+        fingerprint = Positions.hashText(representations.toString());
     }
 
     static ConnectorException createSchemaError(TableDefinition table, String problem) {
