@@ -6,6 +6,7 @@ import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.client.ClientConfiguration;
 import dev.lockstep.client.LockstepClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,11 +80,7 @@ public final class ClusterBenchmark {
         LatencyAnalysis analysis =
                 new LatencyAnalysis(traffic.getSubmissions(), recorders, startNanos, endNanos, failures);
         addLatencyFigures(analysis);
-        long maxStallNanos = recorders.stream()
-                .mapToLong(recorder -> recorder.getMaxStallNanos(startNanos, endNanos))
-                .max()
-                .orElseThrow();
-        figures.put("max_stall_ms", toMillis(maxStallNanos / 1000));
+        addStallFigures(recorders, startNanos, endNanos);
         if (failures.getMessages().isEmpty()) {
             figures.put("feeds_checked", pool.checkDownstreamTables());
             figures.put(
@@ -162,6 +159,29 @@ public final class ClusterBenchmark {
         addPercentile("settlement_visible_max_ms", analysis.settlement, 100);
         addPercentile("lookup_p99_ms", lookups.getLatencies(), 99);
         figures.put("failed_lookups", lookups.getFailureCount());
+    }
+
+    /** A fault's figure is the longest stall from its start until the next fault, so it includes the recovery. */
+    private void addStallFigures(List<AlertRecorder> recorders, long startNanos, long endNanos) {
+        figures.put("max_stall_ms", getMaxStallMillis(recorders, startNanos, endNanos));
+        List<Double> stallsByFault = new ArrayList<>();
+        long untilNanos = endNanos;
+        for (Duration offset : observer.getFaultOffsets().reversed()) {
+            long fromNanos = Math.min(startNanos + offset.toNanos(), untilNanos);
+            stallsByFault.addFirst(getMaxStallMillis(recorders, fromNanos, untilNanos));
+            untilNanos = fromNanos;
+        }
+        if (!stallsByFault.isEmpty()) {
+            figures.put("max_stall_ms_by_fault", stallsByFault);
+        }
+    }
+
+    private static double getMaxStallMillis(List<AlertRecorder> recorders, long startNanos, long endNanos) {
+        long maxStallNanos = recorders.stream()
+                .mapToLong(recorder -> recorder.getMaxStallNanos(startNanos, endNanos))
+                .max()
+                .orElseThrow();
+        return toMillis(maxStallNanos / 1000);
     }
 
     private void addPercentile(String name, Histogram microseconds, double percentile) {

@@ -1,11 +1,16 @@
 package dev.lockstep.benchmarks.cluster;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** What a run needs from, and tells, the program that starts it. */
 public interface RunObserver {
     /** Returns the CPU seconds that the servers have used so far, by role; empty if they are not known. */
     Map<String, Double> readServerCpuSeconds();
+
+    /** Returns when, after the start of the measurement, each fault begins, in ascending order. */
+    List<Duration> getFaultOffsets();
 
     void reportPhase(String description);
 

@@ -40,6 +40,11 @@ class ConsoleObserver implements RunObserver {
     }
 
     @Override
+    public List<Duration> getFaultOffsets() {
+        return faults.stream().map(Fault::offset).sorted().toList();
+    }
+
+    @Override
     public void reportPhase(String description) {
         System.err.println(description + "...");
     }

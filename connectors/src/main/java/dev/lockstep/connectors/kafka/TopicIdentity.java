@@ -29,7 +29,7 @@ record TopicIdentity(Admin admin, String topic, SourceWriter writer) {
     private Uuid fetchId() {
         try {
             var topics = admin.describeTopics(List.of(topic)).allTopicNames().get();
- return Objects.requireNonNull(topics.get(topic)).topicId();
+            return Objects.requireNonNull(topics.get(topic)).topicId();
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure);
         } catch (InterruptedException _) {
