@@ -33,3 +33,23 @@ counted the missed updates of an earlier run on the same cluster.
 
 As an end-to-end control, one cent added to one row through psql during a run was reported at that timestamp, by the table
 check and by an invariant view.
+
+## Audit of the checks
+
+**Problem.** `verify` had been changed to pass: it excused refused reads for 90 s after any fault, and its rolling restart
+waited until `AS OF` could not fail. We read all of it again for other ways in which a broken cluster could pass.
+
+| Leniency | What could pass | Now |
+|---|---|---|
+| Refused reads of any mode were excused for 90 s after a fault or a stall of 1 s | No `AS OF` at all, in a run with frequent faults | Only an age of 60 s excuses one. |
+| A refusal was dropped if the strict read that dates it failed | Any refusal during an outage | That read is repeated. |
+| Any permanent error was excused if a view was in error | An internal error on such a read | Only data errors are. |
+| A request that got a retryable error was abandoned | Lost history behind `unavailable`; an interface that never works | Old timestamps are retried, and each kind of request must succeed at the end. |
+| A feed whose snapshot fell into an error was never resumed | The missing rows of that view | Any event is a cursor. The first run showed the known wrong answer within 10 s. |
+| Cursors older than 9.5 minutes were not used | A gap in place of `cursor_expired`; an outage that expires cursors | Up to 13 minutes, and each refusal is dated. |
+| The restart after a fault also restarted nodes that had crashed | A crash during another node's downtime | Pids are compared. |
+| Spare workers counted as healthy, and a drained node left the status | A group that stays at one replica; a cluster that never shrinks | Both are checked. |
+| A replay repairs a divergence of replicas | Nondeterminism whose first answer was right | The gateways' counter must stay 0. |
+
+The second schema, `telecom`, showed two mistakes of the model, not of the engine: an upsert is an update, which keeps an
+overflow error, and a filter on an ad hoc query may reject the offending row.

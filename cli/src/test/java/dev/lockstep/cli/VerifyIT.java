@@ -19,7 +19,8 @@ final class VerifyIT {
         assertThat(report.get("violations")).isEmpty();
         assertThat(report.get("counts").fieldNames())
                 .toIterable()
-                .contains("transactions", "sql_transactions", "strict_reads", "feed_events", "oracle_nonempty_views")
+                .contains(
+                        "transactions", "sql_transactions", "strict_sql_reads", "feed_events", "oracle_nonempty_views")
                 .anyMatch(name -> name.startsWith("faults_"));
     }
 }

@@ -27,9 +27,7 @@ public final class Polling {
                     return;
                 }
             } catch (IOException failure) {
-                if (RequestException.isPermanent(failure)) {
-                    throw failure;
-                }
+                RequestException.throwIfPermanent(failure);
                 lastFailure = "; last failure: " + failure;
             }
             Thread.sleep(DELAY);

@@ -1,5 +1,6 @@
 package dev.lockstep.verifier;
 
+import dev.lockstep.verifier.fault.FaultInjector;
 import dev.lockstep.verifier.fault.ResourceUsage;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Timing;
@@ -14,6 +15,7 @@ public record Report(
         Timing.Summary timing,
         Map<String, Long> counts,
         List<Interval> intervals,
+        List<FaultInjector.Result> faults,
         long violationCount,
         List<Findings.Violation> violations) {
     /** One period of the run. {@code resources} is by role, and empty unless the cluster is local. */

@@ -8,7 +8,8 @@ import java.util.Set;
 /**
  * The parameters of a run.
  *
- * @param clientCount the number of producers, of readers and of subscribers
+ * @param clientCount the number of producers, of subscribers, and of readers in each mode
+ * @param faultGap the time from the recovery from one fault to the next fault
  * @param maxVisibleLatency the bound on the 99th percentile, if the run is to enforce one
  */
 public record Settings(
@@ -17,6 +18,7 @@ public record Settings(
         int clientCount,
         long seed,
         Set<Fault> faults,
+        Duration faultGap,
         Duration recoveryTimeout,
         Duration sampleInterval,
         Duration reportInterval,

@@ -1,8 +1,10 @@
 package dev.lockstep.verifier;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.lockstep.verifier.actor.ActorGroup;
 import dev.lockstep.verifier.actor.Context;
+import dev.lockstep.verifier.actor.EndpointProbe;
 import dev.lockstep.verifier.actor.Producer;
 import dev.lockstep.verifier.actor.ProducerSession;
 import dev.lockstep.verifier.actor.Reader;
@@ -24,9 +26,9 @@ import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.oracle.PostgresOracle;
 import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.ReadRequest;
 import dev.lockstep.verifier.workload.Workload;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -46,7 +48,6 @@ import java.util.stream.Stream;
  * cluster to recover and every client to catch up. It uses only the cluster's documented interfaces.
  */
 public final class Verifier {
-    private static final Duration FAULT_GAP = Duration.ofSeconds(1);
     private static final double SOURCE_RATE_FRACTION = 0.2;
     private static final int SQL_WRITER_COUNT = 2;
     private static final int MERGED_INTERVAL_MILLIS = 250;
@@ -60,6 +61,7 @@ public final class Verifier {
     private final Context context;
     private final Random seeds;
     private final List<Subscriber> subscribers = new ArrayList<>();
+    private final List<FaultInjector.Result> faultResults = new ArrayList<>();
     private final ReferenceSubscriber reference;
     private final ProgressMonitor monitor;
     private long trafficNanos;
@@ -157,27 +159,31 @@ public final class Verifier {
                 ? null
                 : new FaultInjector(
                         cluster.get(), context, createRandom(), settings.faults(), settings.recoveryTimeout());
-        startClients(observers, writers, () -> injector != null && injector.isResizing());
+        startClients(observers, writers, () -> injector != null && injector.isDdlSuspended());
         long startNanos = System.nanoTime();
         while (trafficNanos < settings.duration().toNanos()) {
-            Thread.sleep(FAULT_GAP);
+            Thread.sleep(
+                    Comparators.min(settings.faultGap(), settings.duration().minusNanos(trafficNanos)));
             loop.checkRunning();
             if (injector != null && !settings.faults().isEmpty()) {
-                injector.injectNextFault();
+                faultResults.add(injector.injectNextFault());
             }
             trafficNanos = System.nanoTime() - startNanos;
         }
         if (injector != null) {
             injector.waitUntilHealthy();
         }
+        RequestCoverage.waitForEachKind(findings, settings.recoveryTimeout());
         trafficNanos = System.nanoTime() - startNanos;
     }
 
-    private void startClients(ActorGroup observers, ActorGroup writers, BooleanSupplier isResizing) {
+    private void startClients(ActorGroup observers, ActorGroup writers, BooleanSupplier isDdlSuspended) {
         for (int index = 0; index < settings.clientCount(); index++) {
             writers.startActor(new Producer(
                     context, workload, createRandom(), settings.transactionsPerSecond() / settings.clientCount()));
-            observers.startActor(new Reader(context, createRandom()));
+            for (ReadRequest.Mode mode : ReadRequest.Mode.values()) {
+                observers.startActor(new Reader(context, createRandom(), mode));
+            }
             subscribers.add(new Subscriber(context, createRandom(), index % 3 == 2 ? MERGED_INTERVAL_MILLIS : 0));
         }
         subscribers.forEach(observers::startActor);
@@ -185,7 +191,8 @@ public final class Verifier {
             writers.startActor(new SqlWriter(context, workload, createRandom()));
         }
         writers.startActor(new RefusalProbe(context, createRandom()));
-        writers.startActor(new ViewDefiner(context, createRandom(), isResizing));
+        observers.startActor(new EndpointProbe(context, createRandom()));
+        writers.startActor(new ViewDefiner(context, createRandom(), isDdlSuspended));
     }
 
     private void finishHistory(ActorGroup observers, ActorGroup writers, CheckerLoop loop)
@@ -222,6 +229,7 @@ public final class Verifier {
                 timing,
                 findings.getCounts(),
                 monitor.getIntervals(),
+                faultResults,
                 violationCount,
                 findings.getViolations());
     }

@@ -13,6 +13,7 @@ import dev.lockstep.verifier.history.Timing;
 import dev.lockstep.verifier.oracle.PostgresOracle;
 import dev.lockstep.verifier.workload.FileWorkload;
 import dev.lockstep.verifier.workload.FreightWorkload;
+import dev.lockstep.verifier.workload.TelecomWorkload;
 import dev.lockstep.verifier.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,8 +40,18 @@ import picocli.CommandLine.Option;
                 "Record what clients send and receive while nodes fail, and check it against every promise, with PostgreSQL"
                         + " as the oracle. Without --http-url or --data-directory it starts and deletes a local cluster.")
 public final class VerifyCommand implements Callable<Integer> {
+    private static final Duration PROMISED_VISIBLE_LATENCY = Duration.ofSeconds(1);
+
+    private enum WorkloadName {
+        FREIGHT,
+        TELECOM
+    }
+
     @Mixin
     private TargetOptions target = new TargetOptions();
+
+    @Option(names = "--workload", description = "The built-in workload: ${COMPLETION-CANDIDATES}.")
+    private WorkloadName workloadName = WorkloadName.FREIGHT;
 
     @Option(names = "--duration", description = "The time of traffic; a fault that has begun is finished.")
     private Duration duration = Duration.ofMinutes(2);
@@ -51,7 +62,7 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--clients",
             paramLabel = "N",
-            description = "The number of producers, of readers and of subscribers.")
+            description = "The number of producers, of subscribers, and of readers in each mode.")
     private int clientCount = 6;
 
     @Option(names = "--seed", description = "The seed of the traffic and the faults.")
@@ -65,8 +76,11 @@ public final class VerifyCommand implements Callable<Integer> {
                     "For a local cluster: ${COMPLETION-CANDIDATES}. Default: all on a temporary cluster, and otherwise none.")
     private Set<Fault> faults = EnumSet.noneOf(Fault.class);
 
-    @Option(names = "--no-faults", description = "Inject no faults.")
+    @Option(names = "--no-faults", description = "Inject no faults, and expect none from outside.")
     private boolean hasNoFaults;
+
+    @Option(names = "--fault-gap", description = "The time from each recovery to the next fault.")
+    private Duration faultGap = Duration.ofSeconds(1);
 
     @Option(names = "--recovery-timeout", description = "The time in which the cluster must recover.")
     private Duration recoveryTimeout = Duration.ofMinutes(2);
@@ -74,7 +88,7 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--max-visible-latency",
             paramLabel = "DURATION",
-            description = "Fail if the 99th percentile exceeds this.")
+            description = "Fail if the 99th percentile exceeds this. Default: 1s with --no-faults.")
     private Optional<Duration> maxVisibleLatency = Optional.empty();
 
     @Option(names = "--sample-interval", description = "The shortest time between comparisons with PostgreSQL.")
@@ -157,7 +171,10 @@ public final class VerifyCommand implements Callable<Integer> {
         if (Stream.of(schemaFile, viewsFile, trafficFile, initialDataFile).anyMatch(Optional::isPresent)) {
             throw new IllegalArgumentException("a workload from files needs --schema, --views and --transactions");
         }
-        return new FreightWorkload();
+        return switch (workloadName) {
+            case FREIGHT -> new FreightWorkload();
+            case TELECOM -> new TelecomWorkload();
+        };
     }
 
     private Settings createSettings() {
@@ -171,10 +188,11 @@ public final class VerifyCommand implements Callable<Integer> {
                 clientCount,
                 seed,
                 hasNoFaults ? Set.of() : chosenFaults,
+                faultGap,
                 recoveryTimeout,
                 sampleInterval,
                 reportInterval,
-                maxVisibleLatency,
+                maxVisibleLatency.or(() -> hasNoFaults ? Optional.of(PROMISED_VISIBLE_LATENCY) : Optional.empty()),
                 sourceStatement.map(statement -> new Settings.Source(statement, sourceCommand.orElseThrow())));
     }
 

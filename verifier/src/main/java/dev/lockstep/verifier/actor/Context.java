@@ -3,13 +3,16 @@ package dev.lockstep.verifier.actor;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.History;
 import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.history.Timing;
 import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.model.Schema;
 import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.HttpConnection;
 import dev.lockstep.verifier.protocol.ReadRequest;
+import dev.lockstep.verifier.protocol.RequestException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +34,7 @@ public record Context(
         Findings findings,
         LongSupplier tableRowCount) {
     static final Duration RETRY_DELAY = Duration.ofMillis(100);
-    static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration READ_TIMEOUT = HttpConnection.READ_TIMEOUT;
 
     /** Tables above this size are not read whole. */
     private static final long MAX_SCANNED_ROW_COUNT = 200_000;
@@ -44,9 +47,13 @@ public record Context(
         return tableRowCount.getAsLong() <= MAX_SCANNED_ROW_COUNT;
     }
 
+    /** Prefers the views that are sometimes in error, whose feeds and reads take the rarest paths. */
     View pickView(Random random) {
-        List<View> views =
-                schema.getViews(random.nextInt(20) == 0 && canScanTables() ? View.Kind.MIRROR : View.Kind.QUERY);
+        List<View> views = random.nextInt(8) == 0
+                ? schema.views().stream()
+                        .filter(view -> history.hasFailed(view.name()))
+                        .toList()
+                : schema.getViews(random.nextInt(20) == 0 && canScanTables() ? View.Kind.MIRROR : View.Kind.QUERY);
         return views.isEmpty() ? getWitnessSelection().view() : views.get(random.nextInt(views.size()));
     }
 
@@ -68,9 +75,29 @@ public record Context(
     public long readStrictTimestamp(Gateway gateway) throws IOException, InterruptedException {
         ReadRequest request = ReadRequest.createStrict(List.of(getWitnessSelection()));
         long lowerTimestamp = history.getKnownTimestamp();
-        ReadRequest.Result result = gateway.getHttp().readRelations(request, READ_TIMEOUT);
+        ReadRequest.Result result = gateway.getHttp().readRelations(request);
         recordRead("a strict read on " + gateway, lowerTimestamp, result);
         return result.timestamp();
+    }
+
+    /** Repeats a strict read on any gateway until it succeeds, and returns its timestamp. */
+    long waitForStrictTimestamp(Random random) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return readStrictTimestamp(pickGateway(random));
+            } catch (IOException failure) {
+                RequestException.throwIfPermanent(failure);
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Records that a timestamp was refused as too old, with the cluster's time after the refusal. */
+    void recordExpiry(
+            String source, Retention retention, long timestamp, List<Selection> ambiguousSelections, Random random)
+            throws IOException, InterruptedException {
+        history.recordObservation(new Observation.Expiry(
+                source, retention, timestamp, waitForStrictTimestamp(random), ambiguousSelections));
     }
 
     void recordRead(String source, long lowerTimestamp, ReadRequest.Result result) {

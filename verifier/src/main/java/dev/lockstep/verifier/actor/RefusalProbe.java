@@ -4,10 +4,8 @@ import com.google.common.collect.ImmutableList;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.OrderWitness;
-import dev.lockstep.verifier.protocol.Gateway;
 import dev.lockstep.verifier.protocol.HttpConnection;
 import dev.lockstep.verifier.protocol.JsonText;
-import dev.lockstep.verifier.protocol.RequestException;
 import dev.lockstep.verifier.protocol.SubmitReply;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,22 +13,24 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Sends what must be refused: malformed transactions, truncated uploads, sequence gaps and wrong passwords. Each of
+ * Sends what must be refused: malformed transactions, truncated uploads and sequence gaps. Each of
  * them increments the order witness, so the table check fails if any part is applied.
  */
 public final class RefusalProbe implements Actor {
     private static final Duration STEP_DELAY = Duration.ofSeconds(1);
     private static final int TRUNCATED_CHANGE_COUNT = 30_000;
     private static final ImmutableList<List<Change>> EMPTY_TRANSACTION = ImmutableList.of(List.of());
+    private static final Change WRONG_TYPE =
+            Change.createUpdate(OrderWitness.TABLE_NAME, Map.of("id", "0"), Map.of("sql_count", "seven"), Map.of());
     private static final ImmutableList<Change> MALFORMED_CHANGES = ImmutableList.of(
             Change.createInsert("verify_undefined", Map.of("id", "1")),
             Change.createInsert(OrderWitness.TABLE_NAME, Map.of("id", "1")),
             Change.createUpdate(OrderWitness.TABLE_NAME, Map.of("id", "0"), Map.of("undefined", "1"), Map.of()),
-            Change.createUpdate(OrderWitness.TABLE_NAME, Map.of("id", "0"), Map.of("sql_count", "text"), Map.of()));
+            WRONG_TYPE);
 
     private final Context context;
     private final Random random;
@@ -49,11 +49,20 @@ public final class RefusalProbe implements Actor {
                 EMPTY_TRANSACTION,
                 List.of(List.of(OrderWitness.INCREMENT, malformed), List.of(OrderWitness.INCREMENT)));
         context.findings().incrementCount("malformed_transactions");
+        checkErrorMessage(session);
         sendTruncatedUpload(session);
         session.commitTransactions(EMPTY_TRANSACTION);
         checkGap(session);
         checkLastSequence(session);
-        checkWrongPassword();
+    }
+
+    private void checkErrorMessage(ProducerSession session) throws InterruptedException {
+        SubmitReply reply = session.sendUntilAnswered(
+                session.getNextSequence(), List.of(List.of(OrderWitness.INCREMENT, WRONG_TYPE)));
+        String message = reply.error().toString();
+        checkRefused(
+                Stream.of("line", "sql_count", "seven").allMatch(message::contains),
+                "the refusal of a value does not name its line, column and value: " + reply);
     }
 
     private void sendTruncatedUpload(ProducerSession session) throws InterruptedException {
@@ -80,28 +89,11 @@ public final class RefusalProbe implements Actor {
     }
 
     private void checkLastSequence(ProducerSession session) throws IOException, InterruptedException {
-        long lastSequence =
-                context.pickGateway(random).getHttp().getLastSequence(session.getProducerId(), Context.READ_TIMEOUT);
+        long lastSequence = context.pickGateway(random).getHttp().getLastSequence(session.getProducerId());
         checkRefused(
                 lastSequence == session.getNextSequence() - 1,
                 "producer=%s has last_sequence=%d, expected %d"
                         .formatted(session.getProducerId(), lastSequence, session.getNextSequence() - 1));
-    }
-
-    private void checkWrongPassword() throws IOException, InterruptedException {
-        try (Gateway gateway = context.pickGateway(random).createWithWrongPassword()) {
-            if (random.nextBoolean()) {
-                gateway.openSql(Context.READ_TIMEOUT).close();
-            } else {
-                gateway.getHttp().getLastSequence("verify", Context.READ_TIMEOUT);
-            }
-            context.findings().addViolation(Promise.ACCESS, "gateway=%s accepts a wrong password".formatted(gateway));
-        } catch (RequestException failure) {
-            if (!Set.of("authentication_failed", "28P01").contains(failure.getCode())) {
-                throw failure;
-            }
-            context.findings().incrementCount("wrong_passwords");
-        }
     }
 
     private void checkRefused(boolean isRefused, String message) {

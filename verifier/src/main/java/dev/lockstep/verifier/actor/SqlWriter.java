@@ -1,6 +1,7 @@
 package dev.lockstep.verifier.actor;
 
 import dev.lockstep.verifier.history.History;
+import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.SqlWrite;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.OrderWitness;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs transaction blocks over the PostgreSQL protocol, and rolls some back. It never retries one. */
+/** Runs transaction blocks over the PostgreSQL protocol, and makes some fail or roll back. It never retries one. */
 public final class SqlWriter implements Actor {
     private static final AtomicLong LAST_ID = new AtomicLong();
     private static final Duration STEP_DELAY = Duration.ofMillis(40);
@@ -41,16 +42,70 @@ public final class SqlWriter implements Actor {
 
     private void runTransaction(SqlConnection connection) throws IOException {
         long id = LAST_ID.incrementAndGet();
-        List<Change> changes = workload.generateSqlTransaction(random);
+        List<Change> changes = workload.generateSqlTransaction(random).stream()
+                .map(this::pickEquivalent)
+                .toList();
         connection.executeStatement("BEGIN");
-        connection.executeChanges(changes);
+        executeChanges(connection, changes);
         connection.executeStatement(OrderWitness.createAppendStatement(id));
-        if (random.nextInt(10) == 0) {
-            connection.executeStatement("ROLLBACK");
-            context.findings().incrementCount("sql_rollbacks");
-        } else {
-            commitTransaction(connection, id, changes);
+        switch (random.nextInt(20)) {
+            case 0 -> {
+                connection.executeStatement("ROLLBACK");
+                context.findings().incrementCount("sql_rollbacks");
+            }
+            case 1 -> commitAfterError(connection);
+            case 2 -> readOwnWrite(connection, id);
+            default -> commitTransaction(connection, id, changes);
         }
+    }
+
+    private Change pickEquivalent(Change change) {
+        List<String> keyNames = context.schema().getTable(change.table()).keyNames();
+        return change.operation() == Change.Operation.INSERT && !keyNames.isEmpty() && random.nextInt(4) == 0
+                ? change.toUpsert(keyNames)
+                : change;
+    }
+
+    private void executeChanges(SqlConnection connection, List<Change> changes) throws IOException {
+        if (random.nextBoolean()) {
+            connection.executeChanges(changes);
+            return;
+        }
+        for (Change change : changes) {
+            if (change.operation() == Change.Operation.INSERT) {
+                connection.copyRow(change);
+                context.findings().incrementCount("sql_copies");
+            } else {
+                connection.executeChanges(List.of(change));
+            }
+        }
+    }
+
+    /** The transaction is not recorded, so the checker reports it if it appears in the order witness. */
+    private void commitAfterError(SqlConnection connection) throws IOException {
+        try {
+            connection.executeStatement("UPDATE %s SET sql_count = 'seven'".formatted(OrderWitness.TABLE_NAME));
+        } catch (RequestException _) {
+            context.findings().incrementCount("sql_failed_blocks");
+        }
+        connection.executeStatement("COMMIT");
+    }
+
+    /** A block must see its own write, as in PostgreSQL, or refuse the read. */
+    private void readOwnWrite(SqlConnection connection, long id) throws IOException {
+        try {
+            if (connection.queryNumber(OrderWitness.createCountQuery(id)) != 1) {
+                context.findings()
+                        .addViolation(
+                                Promise.CORRECT_RESULTS, "SQL transaction=%d does not see its own write".formatted(id));
+            }
+        } catch (RequestException failure) {
+            if (!failure.getCode().equals("0A000")) {
+                throw failure;
+            }
+        }
+        connection.executeStatement("ROLLBACK");
+        context.findings().incrementCount("sql_reads_of_own_writes");
     }
 
     private void commitTransaction(SqlConnection connection, long id, List<Change> changes) throws IOException {

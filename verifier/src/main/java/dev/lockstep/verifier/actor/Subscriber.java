@@ -1,8 +1,11 @@
 package dev.lockstep.verifier.actor;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import dev.lockstep.verifier.history.FeedEvent;
 import dev.lockstep.verifier.history.FeedState;
 import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.protocol.Feed;
 import dev.lockstep.verifier.protocol.FeedRequest;
 import dev.lockstep.verifier.protocol.Gateway;
@@ -12,8 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Follows a few views, whole or filtered, merged or not. Each step is one connection, on any gateway and interface,
@@ -23,13 +26,17 @@ public final class Subscriber implements Actor {
     private static final Duration MAX_CONNECTION_DURATION = Duration.ofSeconds(4);
     private static final int OLD_STATE_COUNT = 20;
 
-    /** Cursors are valid for 10 minutes; the rest is the time to connect. */
-    private static final long MAX_CURSOR_AGE_MILLIS = TimeUnit.SECONDS.toMillis(570);
+    private static final ImmutableSet<String> EXPIRED_CODES = ImmutableSet.of("cursor_expired", "72000");
 
-    private enum Transport {
+    public enum Transport {
         EVENT_STREAM,
         COPY,
-        CURSOR
+        CURSOR;
+
+        /** Returns the name under which the successful connections are counted. */
+        public String getCountName() {
+            return Ascii.toLowerCase(name()) + "_feeds";
+        }
     }
 
     private final Context context;
@@ -52,25 +59,36 @@ public final class Subscriber implements Actor {
 
     @Override
     public void runStep() throws IOException, InterruptedException {
-        oldStates.removeIf(old -> context.history().getKnownTimestamp() - old.timestamp() > MAX_CURSOR_AGE_MILLIS);
-        if (!oldStates.isEmpty() && random.nextInt(8) == 0) {
+        long minTimestamp = context.history().getKnownTimestamp() - Retention.MAX_CURSOR_AGE.toMillis();
+        oldStates.removeIf(old -> old.timestamp() < minTimestamp);
+        if (!oldStates.isEmpty() && random.nextInt(6) == 0) {
+            FeedState oldState = oldStates.get(random.nextInt(oldStates.size()));
+            resumeFeed(() -> oldState, _ -> {});
             context.findings().incrementCount("feed_resumes_from_old_cursors");
-            followFeed(oldStates.get(random.nextInt(oldStates.size())), _ -> {});
             return;
         }
-        if (state.isResumable()) {
-            oldStates.add(state);
+        if (!state.hasSnapshot() || random.nextInt(5) == 0) {
+            followFeed(FeedState.createEmpty(context.pickSelections(random)), this::setState);
+        } else {
+            resumeFeed(() -> state, this::setState);
         }
+        oldStates.add(state);
         if (oldStates.size() > OLD_STATE_COUNT) {
             oldStates.remove((int) (Math.sqrt(random.nextDouble()) * OLD_STATE_COUNT));
         }
-        if (!state.isResumable() || random.nextInt(10) == 0) {
-            state = FeedState.createEmpty(context.pickSelections(random));
-        }
-        followFeed(state, next -> {
-            state = next;
-            cursor = next.timestamp();
-        });
+    }
+
+    private void setState(FeedState next) {
+        state = next;
+        cursor = next.timestamp();
+    }
+
+    /** Returns once a connection has lasted, or has been refused because its cursor has expired. */
+    private void resumeFeed(Supplier<FeedState> initialState, Consumer<FeedState> listener)
+            throws IOException, InterruptedException {
+        new RequestRetrier(context, random)
+                .retryUntilAnswered(
+                        "a feed that resumes " + initialState.get(), () -> followFeed(initialState.get(), listener));
     }
 
     private void followFeed(FeedState initialState, Consumer<FeedState> listener)
@@ -78,33 +96,46 @@ public final class Subscriber implements Actor {
         Gateway gateway = context.pickGateway(random);
         Transport transport = Transport.values()[random.nextInt(Transport.values().length)];
         FeedRequest request = new FeedRequest(
-                List.copyOf(initialState.digests().keySet()), initialState.timestamp(), minIntervalMillis);
+                List.copyOf(initialState.digests().keySet()),
+                initialState.timestamp(),
+                minIntervalMillis,
+                initialState.isResumable() && random.nextBoolean());
         String source = "a %s feed on %s with cursor=%d and minIntervalMillis=%d"
                 .formatted(transport, gateway, request.cursor(), minIntervalMillis);
         long lowerTimestamp = initialState.hasSnapshot() ? 0 : context.history().getKnownTimestamp();
 
+        FeedState current = initialState;
         try (Feed feed = openFeed(gateway, transport, request)) {
             if (random.nextInt(20) == 0) {
                 context.findings().incrementCount("feed_consumer_pauses");
                 Thread.sleep(MAX_CONNECTION_DURATION);
             }
-            long endNanos = System.nanoTime() + random.nextLong(MAX_CONNECTION_DURATION.toNanos());
-            FeedState current = initialState;
+            // Some connections end after one event, so that snapshots serve as cursors too.
+            long endNanos = System.nanoTime()
+                    + (random.nextInt(3) == 0 ? 0 : random.nextLong(MAX_CONNECTION_DURATION.toNanos()));
             do {
                 current = recordEvent(source, lowerTimestamp, current, feed.readEvent());
                 listener.accept(current);
             } while (System.nanoTime() - endNanos < 0);
             context.findings().incrementCount(initialState.hasSnapshot() ? "feed_resumes" : "feed_snapshots");
+            context.findings().incrementCount(transport.getCountName());
         } catch (RequestException failure) {
-            throw new RequestException(
-                    failure.getCode(), source + ": " + failure.getMessage(), !RequestException.isPermanent(failure));
+            if (!EXPIRED_CODES.contains(failure.getCode())) {
+                throw failure.addSource(source);
+            }
+            context.recordExpiry(
+                    source + " (" + failure.getMessage() + ")",
+                    Retention.CURSORS,
+                    current.timestamp(),
+                    request.isResumable() ? List.of() : request.selections(),
+                    random);
         }
     }
 
     private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request)
             throws IOException, InterruptedException {
         return transport == Transport.EVENT_STREAM
-                ? gateway.getHttp().openFeed(request, random.nextBoolean(), Context.READ_TIMEOUT)
+                ? gateway.getHttp().openFeed(request, random.nextBoolean())
                 : gateway.openSql(Context.READ_TIMEOUT).openFeed(request, transport == Transport.CURSOR);
     }
 
@@ -112,6 +143,9 @@ public final class Subscriber implements Actor {
         context.timing().recordReceipt(event.timestamp(), System.nanoTime());
         FeedState next = previous.applyEvent(event, source, context.findings());
         context.history().recordObservation(next.createObservation(source, lowerTimestamp, event.failedRelations()));
+        if (!previous.hasSnapshot() && !event.failedRelations().isEmpty()) {
+            context.findings().incrementCount("feed_snapshots_of_failed_views");
+        }
         if (previous.hasSnapshot() && minIntervalMillis == 0) {
             context.history()
                     .recordObservation(new Observation.Succession(source, previous.timestamp(), event.timestamp()));

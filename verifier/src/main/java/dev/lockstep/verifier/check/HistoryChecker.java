@@ -1,5 +1,7 @@
 package dev.lockstep.verifier.check;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.verifier.history.Commit;
 import dev.lockstep.verifier.history.FeedEvent;
 import dev.lockstep.verifier.history.Findings;
@@ -40,10 +42,10 @@ public final class HistoryChecker {
     private final ReferenceViews reference;
     private final ObservationChecker observationChecker;
     private final SqlWriteChecker sqlWriteChecker;
+    private final Multiset<String> missedUpdateTables = HashMultiset.create();
     private long appliedCount;
     private long sqlCount;
     private long sourceCount;
-    private long missedUpdateCount;
     private volatile long checkedTimestamp;
     private volatile long tableRowCount;
 
@@ -120,7 +122,10 @@ public final class HistoryChecker {
         sqlWriteChecker.addWrites(history.takeSqlWrites());
         timing.recordLatencies(commits);
         Iterator<Commit> remaining = commits.iterator();
-        for (Row witness : getMirrorRows(OrderWitness.TABLE_NAME).getWeights().keySet()) {
+        for (Row witness : reference
+                .getRows(getMirror(OrderWitness.TABLE_NAME))
+                .getWeights()
+                .keySet()) {
             for (OrderWitness.Entry entry : OrderWitness.getEntries(witness, sqlCount)) {
                 while (appliedCount < entry.appliedCount() && remaining.hasNext()) {
                     applyCommit(remaining.next(), timestamp);
@@ -153,45 +158,55 @@ public final class HistoryChecker {
     private void applyChanges(List<Change> changes) {
         for (Change change : changes) {
             TableModel table = Objects.requireNonNull(tables.get(change.table()), change.table());
-            missedUpdateCount += table.applyChange(change) ? 0 : 1;
+            if (!table.applyChange(change)) {
+                missedUpdateTables.add(change.table());
+            }
         }
         findings.addCount("changes", changes.size());
     }
 
     private void checkTables(long timestamp) {
-        long rowCount = 0;
-        for (Map.Entry<String, TableModel> table : tables.entrySet()) {
-            ZSet expected = table.getValue().getRows();
-            ZSet actual = getMirrorRows(table.getKey());
-            rowCount += expected.getDigest().rowCount();
-            if (!actual.getDigest().equals(expected.getDigest())) {
-                findings.addViolation(
+        tables.forEach((name, table) -> findDifference(table, getMirror(name))
+                .ifPresent(difference -> findings.addViolation(
                         Promise.ATOMIC_DURABLE_COMMITS,
-                        "table=%s at timestamp=%d: %s"
-                                .formatted(table.getKey(), timestamp, actual.describeDifference(expected)));
-            }
+                        "table=%s at timestamp=%d: %s".formatted(name, timestamp, difference))));
+        tableRowCount = tables.values().stream()
+                .mapToLong(table -> table.getRows().getDigest().rowCount())
+                .sum();
+    }
+
+    private Optional<String> findDifference(TableModel table, View mirror) {
+        if (table.hasOverflow() != reference.isFailed(mirror)) {
+            return Optional.of(table.hasOverflow() ? "an overflow is not reported" : "an error has no cause");
         }
-        tableRowCount = rowCount;
+        if (table.hasOverflow()) {
+            findings.incrementCount("overflowed_tables");
+            return Optional.empty();
+        }
+        ZSet actual = reference.getRows(mirror);
+        return actual.getDigest().equals(table.getRows().getDigest())
+                ? Optional.empty()
+                : Optional.of(actual.describeDifference(table.getRows()));
     }
 
     private void checkMissedUpdates(FeedEvent event) {
-        List<FeedEvent.WeightedRow> changes = event.getChanges(
-                schema.getViews(View.Kind.MISSED_UPDATES).getFirst().name());
-        long reportedCount =
-                changes.stream().mapToLong(FeedEvent.WeightedRow::weight).sum();
-        String timestamp = Long.toString(event.timestamp());
-        if (reportedCount != missedUpdateCount
-                || !changes.stream().allMatch(change -> change.row().getValue(0).equals(timestamp))) {
+        ZSet expected = new ZSet();
+        missedUpdateTables.forEachEntry((name, count) ->
+                expected.add(Row.create(List.of(Long.toString(event.timestamp()), name)), count));
+        ZSet actual = new ZSet();
+        event.getChanges(schema.getViews(View.Kind.MISSED_UPDATES).getFirst().name())
+                .forEach(change -> actual.add(change.row(), change.weight()));
+        if (!actual.getDigest().equals(expected.getDigest())) {
             findings.addViolation(
                     Promise.MISSED_UPDATES,
-                    "timestamp=%s reports missedUpdates=%s, expected count=%d"
-                            .formatted(timestamp, changes, missedUpdateCount));
+                    "missed updates at timestamp=%d: %s"
+                            .formatted(event.timestamp(), actual.describeDifference(expected)));
         }
-        findings.addCount("missed_updates", missedUpdateCount);
-        missedUpdateCount = 0;
+        findings.addCount("missed_updates", missedUpdateTables.size());
+        missedUpdateTables.clear();
     }
 
-    private ZSet getMirrorRows(String tableName) {
-        return reference.getRows(Objects.requireNonNull(mirrors.get(tableName)));
+    private View getMirror(String tableName) {
+        return Objects.requireNonNull(mirrors.get(tableName));
     }
 }

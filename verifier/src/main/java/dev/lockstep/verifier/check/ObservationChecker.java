@@ -3,6 +3,7 @@ package dev.lockstep.verifier.check;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.model.Digest;
 import dev.lockstep.verifier.model.Selection;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.Optional;
 
 /** Compares what readers and subscribers saw with the reference feed at the same timestamp. */
 final class ObservationChecker {
+    /** A step of this size between two timestamps is an outage, or part of the catch-up after one. */
+    private static final long OUTAGE_STEP_MILLIS = 2_000;
+
     private final NavigableMap<Long, List<ReferenceViews.ViewState>> timeline;
     private final Findings findings;
 
@@ -23,6 +27,7 @@ final class ObservationChecker {
         switch (observation) {
             case Observation.Contents contents -> checkContents(contents);
             case Observation.Succession succession -> checkSuccession(succession);
+            case Observation.Expiry expiry -> checkExpiry(expiry);
             case Observation.Failure failure -> checkFailure(failure);
         }
     }
@@ -44,7 +49,7 @@ final class ObservationChecker {
         }
         contents.digests().forEach((selection, actual) -> {
             Optional<Digest> expected = getDigest(states, selection);
-            if (!actual.equals(expected)) {
+            if (!actual.equals(expected) && !(expected.isEmpty() && selection.canAvoidError())) {
                 findings.addViolation(
                         Promise.CONSISTENT_READS,
                         "%s saw %s at timestamp=%d as %s; the reference feed has %s"
@@ -68,15 +73,49 @@ final class ObservationChecker {
         }
     }
 
+    private void checkExpiry(Observation.Expiry expiry) {
+        if (hasFailedView(expiry.ambiguousSelections(), expiry.requestedTimestamp(), expiry.requestedTimestamp())) {
+            findings.incrementCount("ambiguous_cursors");
+            return;
+        }
+        boolean isCursor = expiry.retention() == Retention.CURSORS;
+        long ageMillis = expiry.timestamp() - expiry.requestedTimestamp() - (isCursor ? sumOutageMillis(expiry) : 0);
+        if (ageMillis < expiry.retention().getMillis()) {
+            findings.addViolation(
+                    isCursor ? Promise.EXACTLY_ONCE_FEEDS : Promise.READ_TIMESTAMPS,
+                    "%s was refused for timestamp=%d at ageMillis=%d, below retentionMillis=%d"
+                            .formatted(
+                                    expiry.source(),
+                                    expiry.requestedTimestamp(),
+                                    ageMillis,
+                                    expiry.retention().getMillis()));
+        }
+        findings.incrementCount(isCursor ? "expired_cursors" : "expired_reads");
+    }
+
+    private long sumOutageMillis(Observation.Expiry expiry) {
+        long outageMillis = 0;
+        long previous = Math.max(expiry.requestedTimestamp(), timeline.firstKey());
+        for (long timestamp : timeline.subMap(previous, true, Math.max(previous, expiry.timestamp()), true)
+                .keySet()) {
+            outageMillis += timestamp - previous >= OUTAGE_STEP_MILLIS ? timestamp - previous : 0;
+            previous = timestamp;
+        }
+        return outageMillis;
+    }
+
     private void checkFailure(Observation.Failure failure) {
         long lowerTimestamp = Math.min(failure.lowerTimestamp(), failure.timestamp());
-        boolean isExplained = timeline.subMap(lowerTimestamp, true, failure.timestamp(), true).values().stream()
-                .anyMatch(states -> failure.selections().stream()
-                        .anyMatch(selection -> getDigest(states, selection).isEmpty()));
-        if (!isExplained) {
+        if (!hasFailedView(failure.selections(), lowerTimestamp, failure.timestamp())) {
             findings.addViolation(Promise.CONSISTENT_READS, "no view was in error during " + failure);
         }
         findings.incrementCount("reads_of_failed_views");
+    }
+
+    private boolean hasFailedView(List<Selection> selections, long firstTimestamp, long lastTimestamp) {
+        return timeline.subMap(firstTimestamp, true, lastTimestamp, true).values().stream()
+                .anyMatch(states -> selections.stream()
+                        .anyMatch(selection -> getDigest(states, selection).isEmpty()));
     }
 
     private static Optional<Digest> getDigest(List<ReferenceViews.ViewState> states, Selection selection) {

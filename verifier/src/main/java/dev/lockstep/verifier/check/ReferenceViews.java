@@ -3,6 +3,7 @@ package dev.lockstep.verifier.check;
 import dev.lockstep.verifier.history.FeedEvent;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.model.Digest;
 import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.model.ZSet;
@@ -11,13 +12,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** The contents of all views according to the reference feed, and their digests at each recent timestamp. */
 final class ReferenceViews {
-    /** Above the 10 minutes for which subscribers may resume. */
-    private static final long RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(12);
-
+    private static final long RETENTION_MILLIS =
+            Retention.MAX_CURSOR_AGE.plusMinutes(1).toMillis();
     private static final int MIN_RETAINED_TIMESTAMP_COUNT = 20_000;
 
     record ViewState(Digest digest, Digest filteredDigest, boolean isFailed) {

@@ -15,11 +15,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -27,12 +29,16 @@ import java.util.stream.Collectors;
 /** Injects faults in a seeded order that covers each kind and role before it repeats any, and requires recovery from each. */
 public final class FaultInjector {
     private static final Duration RESIZE_TIMEOUT = Duration.ofMinutes(6);
+    private static final Duration RESIZE_DDL_DURATION = Duration.ofSeconds(15);
     private static final int MAX_CHECKPOINT_OFFSET_MILLIS = 200;
     private static final ImmutableList<Fault> NODE_FAULTS =
             ImmutableList.of(Fault.KILL, Fault.PAUSE, Fault.EMPTY_DISK, Fault.OLD_DISK);
 
     /** Longer than a heartbeat, so that the status no longer describes the time before the fault. */
     private static final Duration SETTLING_DELAY = Duration.ofSeconds(1);
+
+    /** {@code recoveryMillis} runs from the start of the fault until the cluster is healthy, downtime included. */
+    public record Result(Fault fault, long recoveryMillis, long maxStallMillis) {}
 
     private record Step(Fault fault, Node.Role role) {}
 
@@ -44,7 +50,7 @@ public final class FaultInjector {
     private final NodeFaults nodeFaults;
     private final List<Step> steps = new ArrayList<>();
     private LocalCluster.Status status;
-    private volatile boolean isResizing;
+    private volatile OptionalLong resizeStartNanos = OptionalLong.empty();
 
     public FaultInjector(
             LocalCluster cluster, Context context, Random random, Set<Fault> faults, Duration recoveryTimeout)
@@ -56,20 +62,40 @@ public final class FaultInjector {
         this.recoveryTimeout = recoveryTimeout;
         this.nodeFaults = new NodeFaults(cluster, random, context.findings());
         this.status = cluster.getStatus();
+        var _ = cluster.findUnexpectedExits(status);
     }
 
-    public boolean isResizing() {
-        return isResizing;
+    /** Each catalog change restarts a rescaling, so DDL may overlap only its beginning. */
+    public boolean isDdlSuspended() {
+        return resizeStartNanos.stream().anyMatch(nanos -> System.nanoTime() - nanos > RESIZE_DDL_DURATION.toNanos());
     }
 
     /** Returns once the cluster is healthy again. */
-    public void injectNextFault() throws IOException, InterruptedException, TimeoutException {
+    public Result injectNextFault() throws IOException, InterruptedException, TimeoutException {
         if (steps.isEmpty()) {
             planSteps();
         }
         Step step = steps.removeLast();
         context.findings().logMessage("fault " + step.fault());
-        context.timing().recordOutage(System.nanoTime());
+        waitUntilHealthy();
+        long startNanos = System.nanoTime();
+        var _ = context.timing().takeMaxStallMillis();
+        injectFault(step);
+        Thread.sleep(SETTLING_DELAY);
+        waitUntilHealthy();
+        context.findings()
+                .incrementCount("faults_" + Ascii.toLowerCase(step.fault().name()));
+        Result result = new Result(
+                step.fault(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                context.timing().takeMaxStallMillis());
+        context.findings()
+                .logMessage("recovered after %d ms, longest stall %d ms"
+                        .formatted(result.recoveryMillis(), result.maxStallMillis()));
+        return result;
+    }
+
+    private void injectFault(Step step) throws IOException, InterruptedException, TimeoutException {
         switch (step.fault()) {
             case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK ->
                 nodeFaults.injectFault(step.fault(), List.of(pickNode(step.role())));
@@ -81,14 +107,10 @@ public final class FaultInjector {
             case ROLLING_RESTART -> restartEachNode();
             case FULL_RESTART -> nodeFaults.injectFault(Fault.KILL, status.getNodes());
         }
-        waitUntilHealthy();
-        context.findings()
-                .incrementCount("faults_" + Ascii.toLowerCase(step.fault().name()));
     }
 
     /** A node that has exited by itself is a failure. */
     public void waitUntilHealthy() throws IOException, InterruptedException, TimeoutException {
-        Thread.sleep(SETTLING_DELAY);
         waitForStatus(LocalCluster.Status::isHealthy, recoveryTimeout, "the cluster was healthy");
     }
 
@@ -105,8 +127,7 @@ public final class FaultInjector {
     }
 
     private void restartExitedNodes() throws IOException, InterruptedException {
-        List<Node> exitedNodes =
-                status.getNodes().stream().filter(node -> !node.isRunning()).toList();
+        List<Node> exitedNodes = cluster.findUnexpectedExits(status);
         if (!exitedNodes.isEmpty()) {
             context.findings()
                     .addViolation(Promise.RECOVERY, "nodes=%s have exited by themselves".formatted(exitedNodes));
@@ -155,7 +176,7 @@ public final class FaultInjector {
     private void killDuringRecovery() throws IOException, InterruptedException {
         Set<String> groupIds = pickReplicaGroup().stream().map(Node::getId).collect(Collectors.toSet());
         Predicate<Node> isInGroup = node -> groupIds.contains(node.getId());
-        LocalCluster.killNodes(status.getNodes().stream().filter(isInGroup).toList());
+        cluster.killNodes(status.getNodes().stream().filter(isInGroup).toList());
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<?> restart = executor.submit(() -> {
                 cluster.startNodes();
@@ -168,14 +189,14 @@ public final class FaultInjector {
             List<Node> nodes = List.of(
                     pickNode(Node.Role.WORKER), pickNode(random.nextBoolean() ? Node.Role.LOG : Node.Role.SEQUENCER));
             context.findings().logMessage("killing %s while %s restore".formatted(nodes, groupIds));
-            LocalCluster.killNodes(nodes);
+            cluster.killNodes(nodes);
         }
         // The first start may have failed, because its nodes were killed.
         cluster.startNodes();
     }
 
     private void resizeCluster() throws IOException, InterruptedException, TimeoutException {
-        isResizing = true;
+        resizeStartNanos = OptionalLong.of(System.nanoTime());
         int groupCount = status.getReplicaGroupCount();
         cluster.startNodes(
                 "--workers=" + (countNodes(Node.Role.WORKER) + 2),
@@ -186,31 +207,28 @@ public final class FaultInjector {
                 next -> next.getReplicaGroupCount() > groupCount && next.isHealthy() && !next.isResizing(),
                 RESIZE_TIMEOUT,
                 "the cluster had grown");
-        List<Node> nodes = new ArrayList<>(pickReplicaGroup());
-        nodes.add(pickNode(Node.Role.LOG));
-        context.findings().logMessage("draining " + nodes);
-        for (Node node : nodes) {
-            cluster.drainNode(node);
+        drainNode(pickNode(Node.Role.LOG), recoveryTimeout);
+        resizeStartNanos = OptionalLong.of(System.nanoTime());
+        for (Node worker : pickReplicaGroup()) {
+            drainNode(worker, RESIZE_TIMEOUT);
         }
-        List<String> ids = nodes.stream().map(Node::getId).toList();
         waitForStatus(
-                next -> next.getNodes().stream().allMatch(node -> node.isDrained() || !ids.contains(node.getId())),
+                next -> next.getReplicaGroupCount() == groupCount && !next.isResizing(),
                 RESIZE_TIMEOUT,
-                ids + " were drained");
-        isResizing = false;
+                "the cluster had shrunk");
+        resizeStartNanos = OptionalLong.empty();
     }
 
-    /** Follows the operations manual, under which clients notice nothing. */
+    private void drainNode(Node node, Duration timeout) throws IOException, InterruptedException {
+        context.findings().logMessage("draining " + node);
+        cluster.drainNode(node, timeout);
+    }
+
     private void restartEachNode() throws IOException, InterruptedException, TimeoutException {
         for (Node node : status.getNodes()) {
-            Predicate<Node> isPeer = other -> other.getReplicaGroup() == node.getReplicaGroup()
-                    && !other.getId().equals(node.getId());
-            waitForStatus(
-                    next -> next.getNodes().stream().filter(isPeer).allMatch(Node::hasFullReadWindow),
-                    recoveryTimeout,
-                    "the peer of " + node + " could answer AS OF");
-            LocalCluster.killNodes(List.of(node));
+            cluster.killNodes(List.of(node));
             cluster.startNodes();
+            Thread.sleep(SETTLING_DELAY);
             waitUntilHealthy();
         }
     }

@@ -10,8 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Controls a cluster on this machine as an operator does: through the launcher, signals and the nodes' directories. */
 public final class LocalCluster {
@@ -30,7 +34,18 @@ public final class LocalCluster {
         }
 
         boolean isHealthy() {
-            return fields.path("is_serving").asBoolean() && getNodes().stream().allMatch(Node::isHealthy);
+            return fields.path("is_serving").asBoolean()
+                    && getNodes().stream().allMatch(Node::isHealthy)
+                    && hasEqualGroups();
+        }
+
+        /** A group that lacks a replica has not recovered, even if every worker is serving or spare. */
+        private boolean hasEqualGroups() {
+            Map<Integer, Long> replicaCounts = getNodes().stream()
+                    .filter(node -> node.getReplicaGroup() >= 0)
+                    .collect(Collectors.groupingBy(Node::getReplicaGroup, Collectors.counting()));
+            return Set.copyOf(replicaCounts.values()).size() == 1
+                    || getActiveNodes(Node.Role.WORKER).stream().allMatch(node -> node.getReplicaGroup() >= 0);
         }
 
         boolean isResizing() {
@@ -61,6 +76,9 @@ public final class LocalCluster {
     private final Path launcher;
     private final Path directory;
 
+    /** The pid of each node that was seen running and has not been killed since. */
+    private final Map<String, Long> expectedPids = new HashMap<>();
+
     public LocalCluster(Path launcher, Path directory) {
         this.launcher = launcher;
         this.directory = directory;
@@ -76,19 +94,39 @@ public final class LocalCluster {
 
     Status getStatus() throws IOException, InterruptedException {
         return new Status(new ObjectMapper()
-                .readTree(runClusterCommand("status", "--json").lines().toList().getLast()));
+                .readTree(runClusterCommand(COMMAND_TIMEOUT, "status", "--json")
+                        .lines()
+                        .toList()
+                        .getLast()));
     }
 
     /** Starts the stopped nodes, and waits until the cluster serves. */
     void startNodes(String... options) throws IOException, InterruptedException {
-        runClusterCommand("start", options);
+        runClusterCommand(COMMAND_TIMEOUT, "start", options);
     }
 
-    void drainNode(Node node) throws IOException, InterruptedException {
-        runClusterCommand("drain", node.getId());
+    void drainNode(Node node, Duration timeout) throws IOException, InterruptedException {
+        runClusterCommand(timeout, "drain", node.getId());
     }
 
-    static void killNodes(List<Node> nodes) throws InterruptedException {
+    /**
+     * Returns the nodes whose process has ended without {@link #killNodes}, also if a start of other nodes has restarted
+     * them since.
+     */
+    List<Node> findUnexpectedExits(Status status) {
+        List<Node> exitedNodes = status.getNodes().stream()
+                .filter(node ->
+                        !node.isRunning() || expectedPids.getOrDefault(node.getId(), node.getPid()) != node.getPid())
+                .toList();
+        expectedPids.clear();
+        status.getNodes().stream()
+                .filter(Node::isRunning)
+                .forEach(node -> expectedPids.put(node.getId(), node.getPid()));
+        return exitedNodes;
+    }
+
+    void killNodes(List<Node> nodes) throws InterruptedException {
+        nodes.forEach(node -> expectedPids.remove(node.getId()));
         List<ProcessHandle> processes = nodes.stream()
                 .flatMap(node -> ProcessHandle.of(node.getPid()).stream())
                 .toList();
@@ -105,30 +143,30 @@ public final class LocalCluster {
         if (node.getPid() <= 0) {
             throw new IOException("node=%s has no process".formatted(node));
         }
-        runProgram(List.of("sh", "-c", "kill -%s %d".formatted(signalName, node.getPid())));
+        runProgram(List.of("sh", "-c", "kill -%s %d".formatted(signalName, node.getPid())), COMMAND_TIMEOUT);
     }
 
     static void copyDirectory(Path source, Path target) throws IOException, InterruptedException {
-        runProgram(List.of("cp", "-a", source.toString(), target.toString()));
+        runProgram(List.of("cp", "-a", source.toString(), target.toString()), COMMAND_TIMEOUT);
     }
 
-    private String runClusterCommand(String name, String... arguments) throws IOException, InterruptedException {
+    private String runClusterCommand(Duration timeout, String name, String... arguments)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(
                 List.of(launcher.toString(), "cluster", name, "--data-directory", directory.toString()));
         command.addAll(List.of(arguments));
-        return runProgram(command);
+        return runProgram(command, timeout);
     }
 
-    private static String runProgram(List<String> command) throws IOException, InterruptedException {
+    private static String runProgram(List<String> command, Duration timeout) throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
         Process process = builder.start();
-        process.onExit()
-                .orTimeout(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .exceptionally(_ -> process.destroyForcibly());
+        process.onExit().orTimeout(timeout.toSeconds(), TimeUnit.SECONDS).exceptionally(_ -> process.destroyForcibly());
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {
-            throw new IOException("command=%s failed: %s".formatted(command, output));
+            throw new IOException(
+                    "command=%s failed or exceeded timeout=%ds: %s".formatted(command, timeout.toSeconds(), output));
         }
         return output;
     }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 
 /** One entry of {@code lockstep cluster status --json}. */
 record Node(JsonNode fields) {
-    private static final long AS_OF_WINDOW_MILLIS = 60_000;
 
     enum Role {
         SEQUENCER,
@@ -61,11 +60,6 @@ record Node(JsonNode fields) {
                                 getHealth().equals("serving") || getHealth().equals("spare");
                             case GATEWAY -> getHealth().equals("up");
                         });
-    }
-
-    /** Returns false for a worker that has restarted too recently to answer AS OF for the last minute. */
-    boolean hasFullReadWindow() {
-        return getReplicaGroup() < 0 || fields.path("readable_window_ms").asLong() >= AS_OF_WINDOW_MILLIS;
     }
 
     private String getHealth() {

@@ -45,7 +45,7 @@ final class NodeFaults {
             for (Node node : pausedNodes) {
                 LocalCluster.sendSignal("STOP", node);
             }
-            LocalCluster.killNodes(selectNodes(faults, fault -> fault != Fault.PAUSE));
+            cluster.killNodes(selectNodes(faults, fault -> fault != Fault.PAUSE));
             for (Node node : selectNodes(faults, fault -> fault == Fault.EMPTY_DISK || fault == Fault.OLD_DISK)) {
                 replaceDirectory(node);
             }

@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -36,6 +38,7 @@ public final class History {
     private final Queue<Observation> observations =
             new PriorityQueue<>(Comparator.comparingLong(Observation::timestamp));
     private final BlockingQueue<FeedEvent> referenceEvents = new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS);
+    private final Set<String> fallibleViewNames = new HashSet<>();
     private long readTimestamp;
     private Position acknowledgedPosition = Position.START;
 
@@ -104,8 +107,14 @@ public final class History {
     public void recordReferenceEvent(FeedEvent event) throws InterruptedException {
         synchronized (this) {
             readTimestamp = Math.max(readTimestamp, event.timestamp());
+            fallibleViewNames.addAll(event.failedRelations());
         }
         referenceEvents.put(event);
+    }
+
+    /** Returns whether the reference feed has ever reported the view to be in error. */
+    public synchronized boolean hasFailed(String viewName) {
+        return fallibleViewNames.contains(viewName);
     }
 
     /** Returns the highest timestamp that any client has read or had acknowledged: the minimum for a strict read. */

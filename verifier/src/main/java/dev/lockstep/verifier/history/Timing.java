@@ -4,14 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /** When timestamps first reached any subscriber; from that, visible latency and stalls. Thread-safe. */
 public final class Timing {
-    private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int RETAINED_TIMESTAMP_COUNT = 100_000;
 
     /** Latency runs from a transaction's acknowledgment to the first receipt of its timestamp. */
@@ -33,7 +31,7 @@ public final class Timing {
     private final NavigableMap<Long, Long> receiptNanosByTimestamp = new TreeMap<>();
     private Period total = new Period();
     private Period interval = new Period();
-    private OptionalLong lastOutageNanos = OptionalLong.empty();
+    private long recentMaxStallNanos;
 
     public synchronized void recordReceipt(long timestamp, long nanos) {
         if (receiptNanosByTimestamp.ceilingKey(timestamp) != null) {
@@ -46,12 +44,12 @@ public final class Timing {
         }
     }
 
-    public synchronized void recordOutage(long nanos) {
-        lastOutageNanos = OptionalLong.of(nanos);
-    }
-
-    public synchronized boolean hasOutageSince(long nanos) {
-        return lastOutageNanos.isPresent() && lastOutageNanos.getAsLong() - nanos > 0;
+    /** Returns the longest stall since the previous call. */
+    public synchronized long takeMaxStallMillis() {
+        recordStall(System.nanoTime());
+        long stallMillis = TimeUnit.NANOSECONDS.toMillis(recentMaxStallNanos);
+        recentMaxStallNanos = 0;
+        return stallMillis;
     }
 
     public synchronized void recordLatencies(List<Commit> commits) {
@@ -97,8 +95,6 @@ public final class Timing {
                 : nanos - receiptNanosByTimestamp.lastEntry().getValue();
         total.maxStallNanos = Math.max(total.maxStallNanos, stallNanos);
         interval.maxStallNanos = Math.max(interval.maxStallNanos, stallNanos);
-        if (stallNanos > OUTAGE_NANOS) {
-            recordOutage(nanos);
-        }
+        recentMaxStallNanos = Math.max(recentMaxStallNanos, stallNanos);
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.verifier.model;
 
+import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,6 +18,8 @@ public record Change(
         Map<String, String> increments) {
     public enum Operation {
         INSERT,
+        /** {@code INSERT ... ON CONFLICT DO UPDATE} of all columns. Unlike an insert, it keeps a row's overflow error. */
+        UPSERT,
         UPDATE,
         DELETE
     }
@@ -27,6 +31,11 @@ public record Change(
     public static Change createUpdate(
             String table, Map<String, String> key, Map<String, String> values, Map<String, String> increments) {
         return new Change(Operation.UPDATE, table, key, values, increments);
+    }
+
+    /** Returns the upsert of this insert's row. */
+    public Change toUpsert(List<String> keyNames) {
+        return new Change(Operation.UPSERT, table, Maps.filterKeys(values, keyNames::contains), values, increments);
     }
 
     public static Change createDelete(String table, Map<String, String> key) {

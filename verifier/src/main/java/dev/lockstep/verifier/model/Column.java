@@ -17,9 +17,10 @@ import org.postgresql.util.PGInterval;
  * same canonical text, which PostgreSQL accepts as input.
  *
  * @param type PostgreSQL's internal type name, such as {@code int8}
+ * @param precision the declared precision of a {@code numeric} table column; unused without a scale
  * @param scale the declared scale of a {@code numeric} table column, or {@link #NO_SCALE}
  */
-public record Column(String name, String type, int scale) {
+public record Column(String name, String type, int precision, int scale) {
     public static final int NO_SCALE = -1;
 
     /** The canonical text of NULL; no SQL text contains this character. */
@@ -27,6 +28,10 @@ public record Column(String name, String type, int scale) {
 
     private static final Pattern SHORT_OFFSET = Pattern.compile("([+-]\\d\\d)$");
     private static final Pattern OFFSET = Pattern.compile(".*T.*(Z|[+-]\\d\\d(:\\d\\d)?)");
+
+    public Column(String name, String type) {
+        this(name, type, 0, NO_SCALE);
+    }
 
     public boolean isInteger() {
         return type.equals("int2") || type.equals("int4") || type.equals("int8");
@@ -59,6 +64,22 @@ public record Column(String name, String type, int scale) {
         return isDouble()
                 ? Double.toString(Double.parseDouble(value) + Double.parseDouble(increment) + 0.0)
                 : formatNumber(new BigDecimal(value).add(new BigDecimal(increment)));
+    }
+
+    /** Returns whether the column's type can hold {@code value}, a result of {@link #add}. */
+    public boolean isInRange(String value) {
+        if (value.equals(NULL) || isDouble()) {
+            return true;
+        }
+        BigDecimal number = new BigDecimal(value);
+        return switch (type) {
+            case "int2" -> number.toBigInteger().bitLength() < Short.SIZE;
+            case "int4" -> number.toBigInteger().bitLength() < Integer.SIZE;
+            case "int8" -> number.toBigInteger().bitLength() < Long.SIZE;
+            default ->
+                scale == NO_SCALE
+                        || number.setScale(scale, RoundingMode.UNNECESSARY).precision() <= precision;
+        };
     }
 
     private String formatNumber(BigDecimal number) {

@@ -43,6 +43,11 @@ public final class OrderWitness {
                     sql_log = right(sql_log || ';%d@' || CAST(applied_count AS text), %d) WHERE id = 0""".formatted(transactionId, LOG_LENGTH);
     }
 
+    /** Returns a query whose result is 1 just after the transaction's append, and 0 before it. */
+    public static String createCountQuery(long transactionId) {
+        return "SELECT count(*) FROM verify_order WHERE strpos(sql_log, ';%d@') > 0".formatted(transactionId);
+    }
+
     /** Returns the effect of the SQL transactions that {@code row} has recorded. */
     public static Change createLogUpdate(Row row) {
         return Change.createUpdate(

@@ -20,6 +20,13 @@ public record Schema(List<Table> tables, List<View> views, List<String> statemen
                 .orElseThrow();
     }
 
+    public Table getTable(String name) {
+        return tables.stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
     public List<View> getViews(View.Kind kind) {
         return views.stream().filter(view -> view.kind() == kind).toList();
     }

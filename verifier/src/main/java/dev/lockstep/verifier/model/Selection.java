@@ -10,6 +10,16 @@ public record Selection(View view, String relationName, boolean isFiltered) {
         return new Selection(view, view.name(), false);
     }
 
+    /** Returns the same rows from the view's query, evaluated ad hoc. */
+    public Selection toAdHoc() {
+        return new Selection(view, "(" + view.query() + ") AS ad_hoc", isFiltered);
+    }
+
+    /** A filter on a query, unlike one on a view, may reject the offending row before it causes an error. */
+    public boolean canAvoidError() {
+        return isFiltered && equals(toAdHoc());
+    }
+
     public String getQuery() {
         return "SELECT * FROM " + relationName + (isFiltered ? " WHERE " + view.getFilter() : "");
     }

@@ -2,6 +2,7 @@ package dev.lockstep.verifier.model;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,9 @@ public final class TableModel {
     private final ZSet rows = new ZSet();
     private final Map<List<String>, Row> rowsByKey = new HashMap<>();
 
+    /** The keys of the rows that are in error. An overflowed cell keeps its last valid value in {@link #rows}. */
+    private final Set<List<String>> overflowedKeys = new HashSet<>();
+
     public TableModel(Table table) {
         this.table = table;
         this.keyNames = Set.copyOf(table.keyNames());
@@ -25,21 +29,28 @@ public final class TableModel {
         return rows;
     }
 
+    /** Returns whether an increment has overflowed in a row that was not replaced or deleted since. */
+    public boolean hasOverflow() {
+        return !overflowedKeys.isEmpty();
+    }
+
     /** Returns false if the change is an update of an absent primary key. */
     public boolean applyChange(Change change) {
-        if (change.operation() == Change.Operation.INSERT) {
-            insertRow(
-                    Row.parse(
-                            table.columns(),
-                            index -> change.values()
-                                    .get(table.columns().get(index).name())),
-                    1);
+        if (change.operation() == Change.Operation.INSERT || change.operation() == Change.Operation.UPSERT) {
+            Row row = Row.parse(
+                    table.columns(),
+                    index -> change.values().get(table.columns().get(index).name()));
+            if (change.operation() == Change.Operation.INSERT) {
+                clearOverflow(row);
+            }
+            insertRow(row, 1);
             return true;
         }
         boolean isKeyed = !keyNames.isEmpty() && keyNames.equals(change.key().keySet());
         Map<Row, Long> matches = isKeyed ? findByKey(change.key()) : findByPredicate(change.key());
         matches.forEach(this::deleteRow);
         if (change.operation() == Change.Operation.DELETE) {
+            matches.keySet().forEach(this::clearOverflow);
             return true;
         }
         matches.forEach((row, weight) -> insertRow(updateRow(row, change), weight));
@@ -68,9 +79,18 @@ public final class TableModel {
                         values.set(table.getColumnIndex(name), getColumn(name).canonicalize(value)));
         change.increments().forEach((name, increment) -> {
             int index = table.getColumnIndex(name);
-            values.set(index, table.columns().get(index).add(values.get(index), increment));
+            String sum = table.columns().get(index).add(values.get(index), increment);
+            if (table.columns().get(index).isInRange(sum)) {
+                values.set(index, sum);
+            } else {
+                overflowedKeys.add(getKey(row));
+            }
         });
         return Row.create(values);
+    }
+
+    private void clearOverflow(Row row) {
+        overflowedKeys.remove(getKey(row));
     }
 
     private void insertRow(Row row, long weight) {

@@ -56,9 +56,7 @@ final class SchemaLoader {
                 "verify_missed_updates",
                 View.Kind.MISSED_UPDATES,
                 "SELECT commit_timestamp, table_name FROM lockstep.missed_updates",
-                List.of(
-                        new Column("commit_timestamp", "int8", Column.NO_SCALE),
-                        new Column("table_name", "text", Column.NO_SCALE)));
+                List.of(new Column("commit_timestamp", "int8"), new Column("table_name", "text")));
         return new Schema(tables, views, statements);
     }
 
@@ -104,7 +102,11 @@ final class SchemaLoader {
             List<Column> columns = new ArrayList<>();
             for (int index = 1; index <= metadata.getColumnCount(); index++) {
                 int scale = isTable && metadata.getPrecision(index) > 0 ? metadata.getScale(index) : Column.NO_SCALE;
-                columns.add(new Column(metadata.getColumnName(index), metadata.getColumnTypeName(index), scale));
+                columns.add(new Column(
+                        metadata.getColumnName(index),
+                        metadata.getColumnTypeName(index),
+                        metadata.getPrecision(index),
+                        scale));
             }
             return columns;
         }

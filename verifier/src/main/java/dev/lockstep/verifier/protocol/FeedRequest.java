@@ -12,8 +12,9 @@ import java.util.stream.Collectors;
  *
  * @param cursor 0 to start with a snapshot
  * @param minIntervalMillis 0 for every timestamp
+ * @param isResumable whether to assert that the cursor's event was resumable
  */
-public record FeedRequest(List<Selection> selections, long cursor, int minIntervalMillis) {
+public record FeedRequest(List<Selection> selections, long cursor, int minIntervalMillis, boolean isResumable) {
     Map<String, List<Column>> getColumnsByRelation() {
         return selections.stream()
                 .collect(Collectors.toMap(
@@ -33,6 +34,9 @@ public record FeedRequest(List<Selection> selections, long cursor, int minInterv
                         "filter." + selection.relationName(), selection.view().getFilter()));
         if (minIntervalMillis > 0) {
             options.put("min_interval_ms", Integer.toString(minIntervalMillis));
+        }
+        if (isResumable) {
+            options.put("resumable", "true");
         }
         return options;
     }

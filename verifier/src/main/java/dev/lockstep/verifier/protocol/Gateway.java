@@ -65,11 +65,12 @@ public final class Gateway implements AutoCloseable {
                 "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()), properties);
     }
 
-    /** Returns the same gateway with a wrong password. */
-    public Gateway createWithWrongPassword() throws IOException {
-        UnaryOperator<URI> changePassword = url -> URI.create(url.toString().replaceFirst("@", "0@"));
+    /** Returns the same gateway with other credentials. {@code userInfo} is empty or {@code USER:PASSWORD@}. */
+    public Gateway createWithUserInfo(String userInfo) throws IOException {
+        UnaryOperator<URI> replaceUserInfo =
+                url -> URI.create(url.toString().replaceFirst("//([^@]*@)?", "//" + userInfo));
         return new Gateway(
-                new Urls(changePassword.apply(urls.httpUrl()), changePassword.apply(urls.sqlUrl())), authorityFile);
+                new Urls(replaceUserInfo.apply(urls.httpUrl()), replaceUserInfo.apply(urls.sqlUrl())), authorityFile);
     }
 
     @Override

@@ -30,7 +30,10 @@ import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 
 /** A pool of connections to a gateway's HTTP port. Thread-safe. */
-public final class HttpConnection implements AutoCloseable {
+public final class HttpConnection implements ReadConnection {
+    /** The timeout of each request but a submission. */
+    public static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
     private static final int UNAVAILABLE = 503;
     private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(60);
 
@@ -77,14 +80,19 @@ public final class HttpConnection implements AutoCloseable {
                         () -> new SequenceInputStream(new ByteArrayInputStream(body, 0, length), failingStream)));
     }
 
-    public long getLastSequence(String producer, Duration timeout) throws IOException, InterruptedException {
-        return exchangeJson(createRequest("/v1/producers/" + producer), timeout)
+    public long getLastSequence(String producer) throws IOException, InterruptedException {
+        return exchangeJson(createRequest("/v1/producers/" + producer))
                 .required("last_sequence")
                 .asLong();
     }
 
-    public ReadRequest.Result readRelations(ReadRequest request, Duration timeout)
-            throws IOException, InterruptedException {
+    /** Returns the status and body of a GET request. */
+    public HttpResponse<String> fetchText(String path) throws IOException, InterruptedException {
+        return exchange(createRequest(path));
+    }
+
+    @Override
+    public ReadRequest.Result readRelations(ReadRequest request) throws IOException, InterruptedException {
         ObjectNode body = JsonText.MAPPER.createObjectNode();
         request.selections().stream().map(Selection::getQuery).forEach(body.putArray("queries")::add);
         switch (request.mode()) {
@@ -94,8 +102,8 @@ public final class HttpConnection implements AutoCloseable {
                         .put("max_staleness_ms", request.maxStaleness().toMillis());
             case AS_OF -> body.put("as_of", request.timestamp());
         }
-        JsonNode reply = exchangeJson(
-                createRequest("/v1/query").POST(HttpRequest.BodyPublishers.ofString(body.toString())), timeout);
+        JsonNode reply =
+                exchangeJson(createRequest("/v1/query").POST(HttpRequest.BodyPublishers.ofString(body.toString())));
         Map<Selection, Optional<Digest>> digests = new HashMap<>();
         for (int index = 0; index < request.selections().size(); index++) {
             Selection selection = request.selections().get(index);
@@ -109,8 +117,7 @@ public final class HttpConnection implements AutoCloseable {
     }
 
     /** With {@code usesHeader}, the cursor goes into {@code Last-Event-ID}, which must override a wrong {@code after}. */
-    public Feed openFeed(FeedRequest request, boolean usesHeader, Duration timeout)
-            throws IOException, InterruptedException {
+    public Feed openFeed(FeedRequest request, boolean usesHeader) throws IOException, InterruptedException {
         StringBuilder path = new StringBuilder("/v1/subscribe?views=" + request.joinRelationNames());
         request.getOptions()
                 .forEach((name, value) -> path.append('&')
@@ -120,7 +127,7 @@ public final class HttpConnection implements AutoCloseable {
         if (request.cursor() != 0) {
             path.append("&after=").append(usesHeader ? 1 : request.cursor());
         }
-        HttpRequest.Builder builder = createRequest(path.toString()).timeout(timeout);
+        HttpRequest.Builder builder = createRequest(path.toString()).timeout(READ_TIMEOUT);
         if (request.cursor() != 0 && usesHeader) {
             builder.header("Last-Event-ID", Long.toString(request.cursor()));
         }
@@ -131,7 +138,7 @@ public final class HttpConnection implements AutoCloseable {
                 throw JsonText.parseError(JsonText.MAPPER.readTree(body), false);
             }
         }
-        return new EventStreamFeed(response.body(), request, timeout);
+        return new EventStreamFeed(response.body(), request, READ_TIMEOUT);
     }
 
     public static <T> T awaitReply(CompletableFuture<T> reply, Duration timeout)
@@ -178,17 +185,20 @@ public final class HttpConnection implements AutoCloseable {
         return new SubmitReply(positions, Optional.empty());
     }
 
-    private JsonNode exchangeJson(HttpRequest.Builder request, Duration timeout)
-            throws IOException, InterruptedException {
-        CompletableFuture<HttpResponse<byte[]>> pending =
-                client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    private JsonNode exchangeJson(HttpRequest.Builder request) throws IOException, InterruptedException {
+        HttpResponse<String> response = exchange(request);
+        JsonNode reply = JsonText.MAPPER.readTree(response.body());
+        if (response.statusCode() != 200) {
+            throw JsonText.parseError(reply, response.statusCode() == UNAVAILABLE);
+        }
+        return reply;
+    }
+
+    private HttpResponse<String> exchange(HttpRequest.Builder request) throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<String>> pending =
+                client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {
-            HttpResponse<byte[]> response = awaitReply(pending, timeout);
-            JsonNode reply = JsonText.MAPPER.readTree(response.body());
-            if (response.statusCode() != 200) {
-                throw JsonText.parseError(reply, response.statusCode() == UNAVAILABLE);
-            }
-            return reply;
+            return awaitReply(pending, READ_TIMEOUT);
         } finally {
             pending.cancel(true);
         }

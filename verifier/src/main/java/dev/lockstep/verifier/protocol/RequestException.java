@@ -20,6 +20,17 @@ public final class RequestException extends IOException {
         return code;
     }
 
+    /** Returns the same error with a message that names the client. */
+    public RequestException addSource(String source) {
+        return new RequestException(code, source + ": " + getMessage(), isRetryable);
+    }
+
+    public static void throwIfPermanent(IOException failure) throws IOException {
+        if (isPermanent(failure)) {
+            throw failure;
+        }
+    }
+
     public static boolean isPermanent(IOException failure) {
         return failure instanceof RequestException exception && !exception.isRetryable;
     }

@@ -5,8 +5,8 @@ import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.Digest;
 import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.model.View;
-import java.io.Closeable;
 import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -18,17 +18,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 
 /** One session on a gateway's SQL port. */
-public final class SqlConnection implements Closeable {
+public final class SqlConnection implements ReadConnection {
     /** Connection failures, rollbacks, exhausted resources and shutdowns. */
     private static final ImmutableSet<String> RETRYABLE_CLASSES = ImmutableSet.of("08", "40", "53", "57");
 
     private static final String OUTCOME_UNKNOWN = "40003";
 
     private interface SqlCall<T> {
-        T call() throws SQLException;
+        T call() throws SQLException, IOException;
     }
 
     private final Connection connection;
@@ -49,10 +50,23 @@ public final class SqlConnection implements Closeable {
         executeStatement(changes.stream().map(SqlText::formatChange).collect(Collectors.joining(";")));
     }
 
+    /** Sends an insert as {@code COPY FROM STDIN}. */
+    public void copyRow(Change insert) throws IOException {
+        String statement = "COPY %s (%s) FROM STDIN"
+                .formatted(insert.table(), String.join(", ", insert.values().keySet()));
+        String line = SqlText.formatCopyLine(List.copyOf(insert.values().values()));
+        callDriver(() -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn(statement, new StringReader(line)));
+    }
+
     public long getTimestamp(String settingName) throws IOException {
+        return queryNumber("SHOW " + settingName);
+    }
+
+    /** Returns the first value of the first row. */
+    public long queryNumber(String query) throws IOException {
         return callDriver(() -> {
             try (Statement statement = connection.createStatement();
-                    ResultSet result = statement.executeQuery("SHOW " + settingName)) {
+                    ResultSet result = statement.executeQuery(query)) {
                 result.next();
                 return Long.parseLong(result.getString(1));
             }
@@ -60,6 +74,7 @@ public final class SqlConnection implements Closeable {
     }
 
     /** Reads each selection with a statement of its own, in one transaction block. */
+    @Override
     public ReadRequest.Result readRelations(ReadRequest request) throws IOException {
         if (request.mode() == ReadRequest.Mode.BOUNDED) {
             executeStatement("SET max_staleness = '%dms'; SET min_timestamp = %d"

@@ -2,6 +2,7 @@ package dev.lockstep.verifier.protocol;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.Column;
 import dev.lockstep.verifier.model.Row;
@@ -62,12 +63,18 @@ public final class SqlText {
     static String formatChange(Change change) {
         String condition = String.join(" AND ", formatPairs(change.key(), "%s = %s"));
         return switch (change.operation()) {
-            case INSERT ->
-                "INSERT INTO %s (%s) VALUES (%s)"
+            case INSERT -> formatInsert(change);
+            case UPSERT ->
+                "%s ON CONFLICT (%s) DO UPDATE SET %s"
                         .formatted(
-                                change.table(),
-                                String.join(", ", change.values().keySet()),
-                                String.join(", ", formatPairs(change.values(), "%2$s")));
+                                formatInsert(change),
+                                String.join(", ", change.key().keySet()),
+                                String.join(
+                                        ", ",
+                                        formatPairs(
+                                                Maps.difference(change.values(), change.key())
+                                                        .entriesOnlyOnLeft(),
+                                                "%1$s = excluded.%1$s")));
             case UPDATE ->
                 "UPDATE %s SET %s WHERE %s"
                         .formatted(
@@ -84,6 +91,14 @@ public final class SqlText {
 
     static String formatLiteral(String value) {
         return value.equals(Column.NULL) ? "NULL" : "'" + value.replace("'", "''") + "'";
+    }
+
+    private static String formatInsert(Change change) {
+        return "INSERT INTO %s (%s) VALUES (%s)"
+                .formatted(
+                        change.table(),
+                        String.join(", ", change.values().keySet()),
+                        String.join(", ", formatPairs(change.values(), "%2$s")));
     }
 
     private static List<String> formatPairs(Map<String, String> values, String template) {

@@ -1,12 +1,14 @@
 package dev.lockstep.verifier.workload;
 
+import static dev.lockstep.verifier.workload.RandomValues.TEXTS;
+import static dev.lockstep.verifier.workload.RandomValues.pickNumber;
+import static dev.lockstep.verifier.workload.RandomValues.pickSkewedIndex;
+import static dev.lockstep.verifier.workload.RandomValues.pickText;
+
 import com.google.common.collect.ImmutableList;
-import com.google.common.io.Resources;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.Column;
-import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -14,17 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * The built-in workload; see {@code freight.sql}. Its transactions conflict on hot keys and do not commute, so a wrong
- * order changes the tables. Its state is bounded, apart from the missed updates, so it suits a soak test.
- */
-public final class FreightWorkload implements Workload {
+/** A freight network with integer keys; see {@code freight.sql}. */
+public final class FreightWorkload extends GeneratedWorkload {
     private static final String DEPOTS = "verify_depots";
     private static final String BINS = "verify_bins";
     private static final String SHIPMENTS = "verify_shipments";
@@ -33,27 +30,12 @@ public final class FreightWorkload implements Workload {
     private static final int BIN_COUNT = 20_000;
     private static final int SHIPMENT_COUNT = 2_000;
     private static final int SCAN_BATCH_COUNT = 32;
-    private static final int LARGE_TRANSACTION_MOVE_COUNT = 15_000;
-    private static final long LARGE_TRANSACTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(7);
     private static final ImmutableList<String> REGIONS = ImmutableList.of("north", "south", "east", "west");
     private static final ImmutableList<String> CARRIERS =
             ImmutableList.of("air", "barge", "rail", "Überland Spedition");
-    private static final ImmutableList<String> TEXTS = ImmutableList.of(
-            Column.NULL,
-            "",
-            "bolts",
-            "timber",
-            "O'Neill \"crates\"",
-            "tab\tand\\slash",
-            "two\nlines",
-            "貨物 📦",
-            "zinc sheet, rolled");
 
-    private final AtomicLong largeTransactionNanos = new AtomicLong(System.nanoTime());
-
-    @Override
-    public String getScript() throws IOException {
-        return Resources.toString(Resources.getResource(FreightWorkload.class, "freight.sql"), StandardCharsets.UTF_8);
+    public FreightWorkload() {
+        super("freight.sql");
     }
 
     @Override
@@ -66,15 +48,6 @@ public final class FreightWorkload implements Workload {
                 IntStream.range(0, BIN_COUNT)
                         .mapToObj(id -> createBin(random, id))
                         .toList());
-    }
-
-    @Override
-    public List<List<Change>> generateTransactions(Random random, int count) {
-        return Stream.generate(() -> isLargeTransactionDue()
-                        ? createMoves(random, LARGE_TRANSACTION_MOVE_COUNT)
-                        : createTransaction(random))
-                .limit(count)
-                .toList();
     }
 
     @Override
@@ -94,26 +67,15 @@ public final class FreightWorkload implements Workload {
                     case 4 -> Change.createDelete(DEPOTS, depot);
                     default -> createDepot(random, random.nextInt(DEPOT_COUNT));
                 });
-        changes.addAll(createMoves(random, 1));
+        changes.addAll(createTransfers(random, 1));
         return changes;
     }
 
     @Override
-    public List<Change> generateCommutingTransaction(Random random) {
-        return createMoves(random, 1);
-    }
-
-    private boolean isLargeTransactionDue() {
-        long previousNanos = largeTransactionNanos.get();
-        long nanos = System.nanoTime();
-        return nanos - previousNanos > LARGE_TRANSACTION_INTERVAL_NANOS
-                && largeTransactionNanos.compareAndSet(previousNanos, nanos);
-    }
-
-    private static List<Change> createTransaction(Random random) {
+    List<Change> createTransaction(Random random) {
         int percentile = random.nextInt(100);
         if (percentile < 75) {
-            return createMoves(random, 1);
+            return createTransfers(random, 1);
         } else if (percentile < 80) {
             return createScans(random);
         } else if (percentile < 90) {
@@ -123,9 +85,10 @@ public final class FreightWorkload implements Workload {
         return createShipmentChanges(random);
     }
 
-    private static List<Change> createMoves(Random random, int moveCount) {
+    @Override
+    List<Change> createTransfers(Random random, int transferCount) {
         List<Change> changes = new ArrayList<>();
-        for (int index = 0; index < moveCount; index++) {
+        for (int index = 0; index < transferCount; index++) {
             long quantity = random.nextInt(1, 500);
             // A few amounts exceed 64 bits.
             BigDecimal worth = BigDecimal.valueOf(random.nextInt(1_000_000), random.nextInt(100_000) == 0 ? -14 : 2);
@@ -220,18 +183,7 @@ public final class FreightWorkload implements Workload {
                 pickNumber(random, 8));
     }
 
-    /** Half of the picks follow Zipf(1). */
     private static String pickBin(Random random) {
-        return random.nextBoolean()
-                ? pickNumber(random, BIN_COUNT)
-                : Integer.toString((int) Math.pow(BIN_COUNT, random.nextDouble()) - 1);
-    }
-
-    private static String pickNumber(Random random, int bound) {
-        return Integer.toString(random.nextInt(bound));
-    }
-
-    private static String pickText(Random random, List<String> texts) {
-        return texts.get(random.nextInt(texts.size()));
+        return Integer.toString(pickSkewedIndex(random, BIN_COUNT));
     }
 }

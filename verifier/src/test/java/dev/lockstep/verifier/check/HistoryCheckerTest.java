@@ -21,6 +21,7 @@ import dev.lockstep.verifier.history.History;
 import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Position;
 import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.history.SqlWrite;
 import dev.lockstep.verifier.history.Timing;
 import dev.lockstep.verifier.model.Change;
@@ -213,6 +214,49 @@ final class HistoryCheckerTest {
     void detectsStaleRead() {
         recordRead(20, 10, Optional.of(createRows("1,0", "2,0").getDigest()));
         assertViolations(READ_TIMESTAMPS);
+    }
+
+    @Test
+    void detectsReadRefusedWithinRetention() throws InterruptedException {
+        publishRows(60_009, Map.of());
+        history.recordObservation(new Observation.Expiry("read", Retention.READS, 9, 60_009, List.of()));
+        assertViolations();
+
+        history.recordObservation(new Observation.Expiry("read", Retention.READS, 10, 60_009, List.of()));
+        assertViolations(READ_TIMESTAMPS);
+    }
+
+    @Test
+    void detectsCursorThatExpiresBecauseOfOutage() throws InterruptedException {
+        for (long timestamp = 1_010; timestamp <= 600_010; timestamp += 1_000) {
+            publishRows(timestamp, Map.of());
+        }
+        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 10, 600_010, List.of()));
+        assertViolations();
+
+        publishRows(900_000, Map.of());
+        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 1_010, 900_000, List.of()));
+        assertViolations(EXACTLY_ONCE_FEEDS);
+    }
+
+    @Test
+    void detectsRefusedCursorOfHealthyView() throws InterruptedException {
+        history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of("verify_missed_updates")));
+        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 20, 20, List.of(jars)));
+        assertViolations(EXACTLY_ONCE_FEEDS);
+    }
+
+    @Test
+    void detectsOverflowThatIsNotReported() throws InterruptedException {
+        acknowledgeTransaction(20, 0, List.of(createAdd("1", "99999999.99")));
+        publishTables(20, "99999999.99", "0", "0,0,0,,0");
+        acknowledgeTransaction(30, 0, List.of(createAdd("1", "0.01")));
+        history.recordReferenceEvent(new FeedEvent(30, true, Map.of(), Set.of(JARS)));
+        assertViolations();
+
+        acknowledgeTransaction(40, 0, List.of(createAdd("1", "-0.01")));
+        publishRows(40, Map.of());
+        assertViolations(ATOMIC_DURABLE_COMMITS);
     }
 
     @Test
