@@ -23,6 +23,7 @@ import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.read.PointQueries;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
@@ -55,6 +56,7 @@ public final class Gateway implements Backend {
     private final IngestService ingest;
     private final FeedHub feeds;
     private final StatusReporter statusReporter;
+    private final PointQueries pointQueries = new PointQueries(this);
 
     /** Starts the gateway. If the cluster is new, it creates the superuser with initialPassword. */
     public Gateway(Environment environment, SequencerClient sequencer, WorkerClient workers, String initialPassword) {
@@ -74,6 +76,10 @@ public final class Gateway implements Backend {
 
     public IngestService getIngest() {
         return ingest;
+    }
+
+    public PointQueries getPointQueries() {
+        return pointQueries;
     }
 
     public FeedService getFeeds() {

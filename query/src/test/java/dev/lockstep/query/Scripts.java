@@ -1,6 +1,8 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.query.StatementResult.Rows;
 import java.util.ArrayList;
@@ -29,16 +31,20 @@ final class Scripts {
 
     private static void formatRows(Rows rows, List<String> lines) {
         for (Batch batch; (batch = rows.cursor().fetchBatch()) != null; ) {
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                StringJoiner line = new StringJoiner("|");
-                for (int column = 0; column < batch.getColumnCount(); column++) {
-                    line.add(String.valueOf(Values.toObject(
-                            batch.getWord(column, row),
-                            rows.columns().get(column).type(),
-                            rows.cursor().getPool())));
-                }
-                lines.add(line.toString());
-            }
+            lines.addAll(formatBatch(batch, rows.columns(), rows.cursor().getPool()));
         }
+    }
+
+    static List<String> formatBatch(Batch batch, List<Column> columns, ValuePool pool) {
+        List<String> lines = new ArrayList<>();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            StringJoiner line = new StringJoiner("|");
+            for (int column = 0; column < batch.getColumnCount(); column++) {
+                line.add(String.valueOf(Values.toObject(
+                        batch.getWord(column, row), columns.get(column).type(), pool)));
+            }
+            lines.add(line.toString());
+        }
+        return lines;
     }
 }

@@ -8,6 +8,7 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
@@ -17,16 +18,18 @@ import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
+import dev.lockstep.query.read.PointQueries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 
-/** Runs a connection's pipelined requests, each on a virtual thread of its own. */
+/** Runs a connection's pipelined requests, each on a virtual thread of its own unless it is a point query. */
 final class RequestSession {
     private final BinaryConnection connection;
     private final Gateway gateway;
@@ -41,7 +44,7 @@ final class RequestSession {
 
     void handleRequest(Message message) {
         switch (message) {
-            case Message.Query query -> startRequest(query.requestId(), () -> runQuery(query));
+            case Message.Query query -> startQuery(query);
             case Message.Execute execute -> startRequest(execute.requestId(), () -> runScript(execute));
             case Message.DescribeTable describe ->
                 startRequest(
@@ -65,29 +68,56 @@ final class RequestSession {
         }
     }
 
+    private void startQuery(Message.Query query) {
+        ReadOptions options = new ReadOptions(
+                query.asOfTimestamp(), query.maxStalenessMillis(), Math.max(query.minTimestamp(), seenTimestamp.get()));
+        Supplier<Message> sessionQuery = () -> runSession(
+                query.requestId(), (session, handler) -> session.executeQueries(query.queries(), options, handler));
+        if (query.queries().size() != 1) {
+            startRequest(query.requestId(), sessionQuery);
+            return;
+        }
+        replyWhenDone(
+                query.requestId(),
+                () -> gateway.getPointQueries()
+                        .runQuery(connection.getUserName(), query.queries().getFirst(), options)
+                        .thenComposeAsync(
+                                result -> result.isPresent()
+                                        ? CompletableFuture.completedFuture(sendResult(query.requestId(), result.get()))
+                                        : runOnVirtualThread(sessionQuery),
+                                connection.channel.eventLoop()));
+    }
+
     private void startRequest(long requestId, Supplier<Message> request) {
+        replyWhenDone(requestId, () -> runOnVirtualThread(request));
+    }
+
+    private static CompletableFuture<Message> runOnVirtualThread(Supplier<Message> request) {
+        return CompletableFuture.supplyAsync(request, Thread::startVirtualThread);
+    }
+
+    private void replyWhenDone(long requestId, Supplier<CompletableFuture<Message>> request) {
         try {
             connection.context.acquireRequestPermit();
         } catch (LockstepException refusal) {
             connection.sendMessage(Message.Failure.of(requestId, refusal));
             return;
         }
-        Thread.startVirtualThread(() -> {
-            try {
-                connection.sendMessage(request.get());
-            } catch (RuntimeException | StackOverflowError failure) {
-                connection.sendMessage(Message.Failure.of(requestId, ConnectionContext.describeFailure(failure)));
-            } finally {
-                connection.context.requestPermits().release();
-            }
+        CompletableFuture.completedFuture(request).thenCompose(Supplier::get).whenComplete((reply, failure) -> {
+            connection.context.requestPermits().release();
+            connection.sendMessage(
+                    failure == null
+                            ? reply
+                            : Message.Failure.of(requestId, ConnectionContext.describeFailure(failure)));
         });
     }
 
-    private Message runQuery(Message.Query query) {
-        ReadOptions options = new ReadOptions(
-                query.asOfTimestamp(), query.maxStalenessMillis(), Math.max(query.minTimestamp(), seenTimestamp.get()));
-        return runSession(
-                query.requestId(), (session, handler) -> session.executeQueries(query.queries(), options, handler));
+    private Message sendResult(long requestId, PointQueries.Result result) {
+        if (!result.rows().isEmpty()) {
+            connection.sendMessage(createPage(requestId, 0, result.rows(), result.pool()));
+        }
+        seenTimestamp.accumulate(result.timestamp());
+        return new Message.ResultEnd(requestId, result.timestamp(), List.of(result.columns()));
     }
 
     private Message runScript(Message.Execute execute) {
@@ -114,12 +144,9 @@ final class RequestSession {
     }
 
     private void sendRows(long requestId, int resultIndex, RowCursor cursor) {
-        ColumnCodec codec = new ColumnCodec();
+
         for (Batch batch; (batch = cursor.fetchBatch()) != null; ) {
-            ByteWriter writer = new ByteWriter();
-            codec.encodeBatch(batch, cursor.getPool(), writer);
-            Message page = new Message.ResultPage(
-                    requestId, new Message.EncodedRows(resultIndex, batch.getRowCount(), writer.toByteArray()));
+            Message page = createPage(requestId, resultIndex, batch, cursor.getPool());
             if (connection.channel.isWritable()) {
                 connection.sendMessage(page);
             } else {
@@ -127,5 +154,12 @@ final class RequestSession {
                         connection.channel, FrameEncoder.encodeFrame(page, connection.channel.alloc()));
             }
         }
+    }
+
+    private static Message createPage(long requestId, int resultIndex, Batch rows, ValuePool pool) {
+        ByteWriter writer = new ByteWriter();
+        new ColumnCodec().encodeBatch(rows, pool, writer);
+        return new Message.ResultPage(
+                requestId, new Message.EncodedRows(resultIndex, rows.getRowCount(), writer.toByteArray()));
     }
 }

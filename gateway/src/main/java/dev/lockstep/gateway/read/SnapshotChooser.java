@@ -7,6 +7,7 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,16 @@ public final class SnapshotChooser {
     /** A client's own commit is published within milliseconds, so a short wait avoids refusing its next read. */
     private static final Duration MIN_TIMESTAMP_WAIT = Duration.ofMillis(100);
 
+    private static final Duration MAX_GATHER_DELAY = Duration.ofMillis(10);
+
     private final Environment environment;
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private @Nullable Long freshAsOfMillis;
     private boolean isProbing;
+    private long lastStrictTimestamp;
+    private CompletableFuture<Void> gatherEnd = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<Snapshot> gatheredReads;
 
     public SnapshotChooser(Environment environment, CatalogCache catalogs, Timeline timeline) {
         this.environment = environment;
@@ -51,8 +57,30 @@ public final class SnapshotChooser {
         if (options.maxStalenessMillis() != null) {
             return acquireBounded(options.maxStalenessMillis(), options.minTimestamp());
         }
-        return catalogs.acquireStrictSnapshot()
+        return acquireStrict()
                 .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot));
+    }
+
+    /**
+     * While the last strict timestamp is unpublished, a new read waits for the workers anyway. Such reads are gathered
+     * briefly, so that they share a quorum read and their packets to and from the workers.
+     */
+    private CompletableFuture<Snapshot> acquireStrict() {
+        if (gatheredReads != null && !gatherEnd.isDone()) {
+            return gatheredReads;
+        }
+        CompletableFuture<Void> end = timeline.awaitTimestamp(lastStrictTimestamp);
+        if (!end.isDone()) {
+            environment.getScheduler().schedule(MAX_GATHER_DELAY, () -> end.complete(null));
+        }
+        gatherEnd = end;
+        gatheredReads = end.handle((_, _) -> catalogs.acquireStrictSnapshot())
+                .thenCompose(Function.identity())
+                .thenApply(snapshot -> {
+                    lastStrictTimestamp = snapshot.timestamp();
+                    return snapshot;
+                });
+        return gatheredReads;
     }
 
     private CompletableFuture<Snapshot> acquireEarlier(long timestamp) {
