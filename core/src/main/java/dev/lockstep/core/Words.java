@@ -14,13 +14,16 @@ package dev.lockstep.core;
  * days and timestamps microseconds since 1970. See {@link IntegerWords}, {@link TextWords} and {@link DecimalWords}.
  */
 public final class Words {
-    public static final long NULL = Long.MIN_VALUE;
+    static final int SPECIAL_BITS = 40;
+static final int ERROR_ID_BITS = 16;
+
+public static final long NULL = Long.MIN_VALUE;
     public static final long FALSE = 0;
     public static final long TRUE = 1;
-    public static final long MIN_INLINE = Long.MIN_VALUE + (1L << 40);
+    public static final long MIN_INLINE = Long.MIN_VALUE + (1L << SPECIAL_BITS);
 
     static final long FIRST_HANDLE = Long.MIN_VALUE + (1L << 32);
-    static final int ERROR_ID_LIMIT = 1 << 16;
+    static final int ERROR_ID_LIMIT = 1 << ERROR_ID_BITS;
 
     private Words() {}
 
@@ -36,7 +39,14 @@ public final class Words {
         return word != NULL && word < NULL + ERROR_ID_LIMIT;
     }
 
-    public static boolean isNullOrError(long word) {
+    /** Returns whether one of the first {@code count} words is an error, in a loop that vectorizes. */
+public static boolean containsError(long[] words, int count) {
+long signs = 0;
+for (int index = 0; index < count; index++) { signs |= ((words[index] - (NULL + 1)) >>> ERROR_ID_BITS) - 1; }
+return signs < 0;
+}
+
+public static boolean isNullOrError(long word) {
         return word < NULL + ERROR_ID_LIMIT;
     }
 

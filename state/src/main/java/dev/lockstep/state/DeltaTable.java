@@ -168,7 +168,7 @@ public final class DeltaTable {
         addPages(leafIndexes, buffers.relatedRows, pageCount);
         for (int column = 0; column < width; column++) {
             buffers.handles.retainAll(columns[column], from, from + count, pool);
-            buffers.scatterWords(count, column, columns[column], from);
+            Memory.scatterWords(buffers.addresses, count, column, columns[column], from);
         }
     }
 

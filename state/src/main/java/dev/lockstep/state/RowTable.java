@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
@@ -158,7 +159,7 @@ public final class RowTable {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
             absentCount += index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
             for (int target = 0; target < columns.length; target++) {
-                buffers.gatherWords(to - from, columns[target], targets[target], from);
+                Memory.gatherWords(buffers.addresses, to - from, columns[target], targets[target], from);
             }
         }
         return absentCount;
@@ -213,6 +214,30 @@ public final class RowTable {
         }
         Memory.putWord(address, column, word);
     }
+
+    /** Prepares the first {@code count} of {@code rows} for {@link #setAll}, and sets their addresses, valid until an insertion. */
+public void beginUpdates(int[] rows, int count, long[] addresses) {
+for (int index = 0; index < count; index++) {
+tracker.markUpdated(rows[index]);
+addresses[index] = storage.getAddress(rows[index]);
+}
+}
+
+/**
+ * The batched form of {@link #set}, after {@link #beginUpdates}. A row may repeat.
+ *
+ * @param oldWords the words that the cells have before each write
+ */
+public void setAll(int[] rows, long[] addresses, int count, int column, long[] oldWords, long[] newWords) {
+if (!Handles.areInline(oldWords, 0, count) || !Handles.areInline(newWords, 0, count)) {
+for (int index = 0; index < count; index++) { set(rows[index], column, newWords[index]); }
+return;
+}
+Memory.scatterWords(addresses, count, column, newWords, 0);
+for (int from = 0; undoLog != null && from < count; from += KeyIndex.BLOCK_SIZE) {
+undoLog.logInlineUpdates(rows, from, Math.min(count, from + KeyIndex.BLOCK_SIZE), column, oldWords, newWords);
+}
+}
 
     /** Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion or a batched lookup in this table, or the end of the step. */
     public long getAddress(int row) {
@@ -304,7 +329,7 @@ public final class RowTable {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
             prefetchRows(rows, from, to);
             for (int column = 0; column < batch.getColumnCount(); column++) {
-                buffers.gatherWords(to - from, column, batch.getColumn(column), offset + from);
+                Memory.gatherWords(buffers.addresses, to - from, column, batch.getColumn(column), offset + from);
             }
         }
         Arrays.fill(batch.getWeights(), offset, offset + count, 1);

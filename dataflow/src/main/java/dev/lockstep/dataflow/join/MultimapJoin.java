@@ -1,7 +1,8 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.core.Batch;
-import dev.lockstep.dataflow.runtime.AccumulatorTable;
+
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
@@ -154,7 +155,7 @@ public final class MultimapJoin extends JoinOperator {
         markNonemptyGroups(rows, rightKeys, changes);
         Batch keys = Batches.projectColumns(rows, rightKeys);
         int[] groups = scratch.allocateIndexes();
-        AccumulatorTable distinctKeys = new AccumulatorTable(rightKeys.length, 0, pool, scratch);
+        KeyTable distinctKeys = new KeyTable(rightKeys.length, 0, scratch);
         distinctKeys.numberKeys(keys, groups);
         distinctKeys.clear();
         for (int row = 0, groupCount = 0; row < count; row++) {

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.Sums;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
@@ -124,76 +125,59 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         }
     }
 
-    private void applyChunk(Batch changes) {
-        int[] rows = scratch.allocateIndexes();
-        Batch updates = updateGroups(changes, rows);
-        long[] counts = updates.getColumn(keyCount);
-        int[] selection = scratch.allocateIndexes();
-        int count = 0;
-        for (int index = 0; index < updates.getRowCount(); index++) {
-            selection[count] = index;
-            count += counts[index] == 0 ? 0 : 1;
-        }
-        for (int index = 0; count < updates.getRowCount() && index < changes.getRowCount(); index++) {
-            if (counts[2 * index + 1] == 0) {
-                table.remove(rows[index]);
-            }
-        }
-        emitRows(scratch.selectRows(updates, selection, count));
-    }
+    /** Emits the updates apart from the new and the removed groups, because a chunk of only updates is faster to process. */
+private void applyChunk(Batch changes) {
+int[] rows = scratch.allocateIndexes();
+Batch updates = updateGroups(changes, rows);
+long[] counts = updates.getColumn(keyCount);
+if (!Sums.containsZero(counts, updates.getRowCount())) { emitRows(updates); return; }
+int[] updateRows = scratch.allocateIndexes();
+int[] otherRows = scratch.allocateIndexes();
+int updateCount = 0;
+int otherCount = 0;
+for (int oldRow = 0; oldRow < updates.getRowCount(); oldRow += 2) {
+int hasOldRow = Long.signum(counts[oldRow]) & 1;
+int hasNewRow = Long.signum(counts[oldRow + 1]) & 1;
+updateRows[updateCount] = oldRow;
+updateRows[updateCount + 1] = oldRow + 1;
+updateCount += 2 * (hasOldRow & hasNewRow);
+otherRows[otherCount] = oldRow + hasNewRow;
+otherCount += hasOldRow ^ hasNewRow;
+if (hasNewRow == 0) { table.remove(rows[oldRow / 2]); }
+}
+emitRows(scratch.gatherRows(updates, updateRows, 0, updateCount));
+emitRows(scratch.gatherRows(updates, otherRows, 0, otherCount));
+}
 
-    /** Adds the changes to the groups, whose row ids it sets, and returns each group's old and new stored row. */
-    private Batch updateGroups(Batch changes, int[] rows) {
-        int count = changes.getRowCount();
-        table.findOrInsertAll(changes.getColumns(), count, rows);
-        long[][] updates = scratch.allocateColumns(layout.getWidth());
-        for (int column = 0; column < keyCount; column++) {
-            duplicateWords(changes.getColumn(column), count, updates[column]);
-        }
-        long[] addresses = scratch.allocateColumn();
-        for (int index = 0; index < count; index++) {
-            addresses[index] = table.getAddress(rows[index]);
-        }
-        for (int column = keyCount; column < updates.length; column++) {
-            readWords(addresses, count, column, updates[column]);
-        }
-        addCounts(changes.getWeights(), rows, count, updates[keyCount]);
-        for (int column = keyCount + 1; column < updates.length; column++) {
-            addMeasures(changes.getColumn(column - 1), rows, count, column, updates[column]);
-        }
-        return Updates.createBatch(updates, count);
-    }
+/** Adds the changes to the groups, whose row ids it sets, and returns each group's old and new stored row. */
+private Batch updateGroups(Batch changes, int[] rows) {
+int count = changes.getRowCount();
+table.findOrInsertAll(changes.getColumns(), count, rows);
+long[] addresses = scratch.allocateColumn();
+table.beginUpdates(rows, count, addresses);
+long[][] updates = new long[layout.getWidth()][];
+for (int column = 0; column < keyCount; column++) {
+updates[column] = Updates.interleaveWords(changes.getColumn(column), changes.getColumn(column), count, scratch);
+}
+long[] oldWords = scratch.allocateColumn();
+long[] newWords = scratch.allocateColumn();
+for (int column = keyCount; column < updates.length; column++) {
+Memory.gatherWords(addresses, count, column, oldWords, 0);
+long[] addends = column == keyCount ? changes.getWeights() : changes.getColumn(column - 1);
+boolean isChanged = !Sums.areZero(addends, count);
+if (isChanged) {
+addWords(column, oldWords, addends, count, newWords);
+table.setAll(rows, addresses, count, column, oldWords, newWords);
+}
+updates[column] = Updates.interleaveWords(oldWords, isChanged ? newWords : oldWords, count, scratch);
+}
+return Updates.createBatch(updates, count);
+}
 
-    private static void duplicateWords(long[] words, int count, long[] pairs) {
-        for (int index = 0; index < count; index++) {
-            pairs[2 * index] = words[index];
-            pairs[2 * index + 1] = words[index];
-        }
-    }
-
-    private static void readWords(long[] addresses, int count, int column, long[] pairs) {
-        for (int index = 0; index < count; index++) {
-            long word = Memory.getWord(addresses[index], column);
-            pairs[2 * index] = word;
-            pairs[2 * index + 1] = word;
-        }
-    }
-
-    private void addCounts(long[] weights, int[] rows, int count, long[] pairs) {
-        for (int index = 0; index < count; index++) {
-            if (weights[index] != 0) {
-                pairs[2 * index + 1] = Math.addExact(pairs[2 * index], weights[index]);
-                table.set(rows[index], keyCount, pairs[2 * index + 1]);
-            }
-        }
-    }
-
-    private void addMeasures(long[] measures, int[] rows, int count, int column, long[] pairs) {
-        for (int index = 0; index < count; index++) {
-            pairs[2 * index + 1] = Measures.add(pairs[2 * index], measures[index], pool);
-            table.set(rows[index], column, pairs[2 * index + 1]);
-        }
-    }
+private void addWords(int column, long[] oldWords, long[] addends, int count, long[] sums) {
+if (column > keyCount) { Sums.addMeasures(oldWords, addends, count, sums, pool); return; }
+for (int index = 0; index < count; index++) { sums[index] = Math.addExact(oldWords[index], addends[index]); }
+}
 
     private void emitRows(Batch storedRows) {
         finishSums(storedRows);

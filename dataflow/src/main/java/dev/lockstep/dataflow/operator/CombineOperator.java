@@ -1,11 +1,14 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.Sums;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
-import dev.lockstep.dataflow.codegen.CombineLoop;
+
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
-import dev.lockstep.dataflow.runtime.GeneratedLoop;
+
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -36,9 +39,7 @@ public final class CombineOperator extends StreamOperator {
     private final ColumnEvaluator evaluator;
 
     private final RowAccumulator sums;
-    private final GeneratedLoop<CombineLoop> generated;
-    /** Whether every output column is an input column and no measure is dropped, which could leave a row of zeros. */
-    private final boolean isProjection;
+    
 
     private final BitSet readColumns = new BitSet();
     private boolean isHashed;
@@ -66,12 +67,9 @@ public final class CombineOperator extends StreamOperator {
             }
         }
         evaluator = new ColumnEvaluator(expressions, context);
-        generated = new GeneratedLoop<>(
-                context, constants -> CombineLoop.compile(combine, expressions, context.getInput(0), constants));
-        isProjection = expressions.size() == keyCount
-                && measures.size() >= context.getInput(0).measureTypes().size()
-                && expressions.stream().allMatch(Expression.ColumnReference.class::isInstance);
-        sums = context.createAccumulator(keyCount, measures.size());
+        
+
+    sums = context.createAccumulator(keyCount, measures.size());
     }
 
     @Override
@@ -109,18 +107,11 @@ public final class CombineOperator extends StreamOperator {
     }
 
     private Batch combineRows(Batch rows) {
-        // Without retractions there are no updates to merge.
-        if (isProjection && !Batches.containsRetraction(rows)) {
-            return evaluateRows(rows);
-        }
-        CombineLoop loop = generated.getLoop(rows.getRowCount());
-        if (loop == null) {
-            return mergeAdjacentRows(evaluateRows(rows));
-        }
-        Batch combined = scratch.allocateBatch(keyCount + measures.size());
-        loop.combineRows(rows, combined, generated.getConstants(), pool);
-        return combined;
-    }
+Batch combined = evaluateRows(rows);
+if (Updates.areUpdates(combined, keyCount)) { combined = mergeUpdates(combined); }
+else if (Batches.containsRetraction(combined)) { combined = mergeAdjacentRows(combined); }
+return Sums.dropZeroRows(combined, keyCount, scratch);
+}
 
     /** Returns the keys and measures of each row of a chunk, without adding up any rows. */
     public Batch evaluateRows(Batch rows) {
@@ -142,51 +133,55 @@ public final class CombineOperator extends StreamOperator {
 
     private long[] multiplyValues(long[] values, DataType type, Batch rows) {
         long[] terms = scratch.allocateColumn();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            terms[row] = Measures.multiply(Measures.fromValue(values[row], type, pool), rows.getWeight(row), pool);
-        }
-        return terms;
-    }
-
-    private long[] applyConditions(long[] terms, long[] conditions, Batch rows) {
-        long[] selected = scratch.allocateColumn();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            selected[row] = CombineLoop.applyCondition(terms[row], conditions[row], rows.getWeight(row), pool);
-        }
-        return selected;
-    }
-
-    private Batch mergeAdjacentRows(Batch rows) {
-        Batch merged = scratch.allocateBatch(rows.getColumnCount());
-        long[][] source = rows.getColumns();
-        long[][] target = merged.getColumns();
-        long[] weights = merged.getWeights();
-        int count = 0;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            if (count == 0 || !hasKey(target, count - 1, source, row)) {
-                for (int column = 0; column < source.length; column++) {
-                    target[column][count] = column < keyCount ? source[column][row] : 0;
-                }
-                weights[count++] = 0;
-            }
-            weights[count - 1] = Math.addExact(weights[count - 1], rows.getWeight(row));
-            long bits = weights[count - 1];
-            for (int column = keyCount; column < source.length; column++) {
-                target[column][count - 1] = Measures.add(target[column][count - 1], source[column][row], pool);
-                bits |= target[column][count - 1];
-            }
-            count -= bits == 0 ? 1 : 0;
-        }
-        merged.setRowCount(count);
-        return merged;
-    }
-
-    private boolean hasKey(long[][] left, int leftRow, long[][] right, int rightRow) {
-        for (int column = 0; column < keyCount; column++) {
-            if (left[column][leftRow] != right[column][rightRow]) {
-                return false;
-            }
-        }
-        return true;
-    }
+Sums.multiplyValues(values, type, rows, terms, pool);
+return terms;
 }
+
+/** Returns each term if its condition is true, the measure of its error if it is one, and otherwise 0. */
+private long[] applyConditions(long[] terms, long[] conditions, Batch rows) {
+int count = rows.getRowCount();
+long[] selected = scratch.allocateColumn();
+for (int row = 0; row < count; row++) { selected[row] = terms[row] & -(conditions[row] & 1); }
+if (Words.containsError(conditions, count)) {
+for (int row = 0; row < count; row++) {
+if (Words.isError(conditions[row])) {
+selected[row] = Measures.multiply(Measures.fromFixedPoint(conditions[row], pool), rows.getWeight(row), pool);
+}}}
+return selected;
+}
+
+private Batch mergeUpdates(Batch rows) {
+int count = rows.getRowCount() / 2;
+long[][] columns = new long[rows.getColumnCount()][];
+for (int column = 0; column < keyCount; column++) { columns[column] = Updates.selectNewWords(rows.getColumn(column), count, scratch); }
+for (int column = keyCount; column < columns.length; column++) {
+columns[column] = scratch.allocateColumn();
+Sums.addPairs(rows.getColumn(column), count, columns[column], pool);
+}
+return new Batch(columns, scratch.allocateZeros(count), count);
+}
+
+private Batch mergeAdjacentRows(Batch rows) {
+int rowCount = rows.getRowCount();
+long[] differences = Updates.compareAdjacentRows(rows, keyCount, scratch);
+if (!Sums.containsZero(differences, rowCount)) { return rows; }
+int[] groups = scratch.allocateIndexes();
+int[] lastRows = scratch.allocateIndexes();
+int count = 0;
+for (int row = 0; row < rowCount; row++) {
+groups[row] = count;
+lastRows[count] = row;
+count += (int) ((differences[row] | -differences[row]) >>> (Long.SIZE - 1));
+}
+long[][] columns = new long[rows.getColumnCount()][];
+for (int column = 0; column < keyCount; column++) { columns[column] = scratch.gatherWords(rows.getColumn(column), lastRows, 0, count); }
+for (int column = keyCount; column < columns.length; column++) {
+columns[column] = scratch.allocateZeros(count);
+Sums.addMeasures(rows.getColumn(column), groups, rowCount, columns[column], pool);
+}
+long[] weights = scratch.allocateZeros(count);
+Sums.addWeights(rows.getWeights(), groups, rowCount, weights);
+return new Batch(columns, weights, count);
+}
+
+    }

@@ -1,7 +1,8 @@
 package dev.lockstep.dataflow.order;
 
+import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.core.Batch;
-import dev.lockstep.dataflow.runtime.AccumulatorTable;
+
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
@@ -39,7 +40,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     private final int[] partitionColumns;
     private final Arrangement state;
     private final RowAccumulator input;
-    private final AccumulatorTable partitionKeys;
+    private final KeyTable partitionKeys;
     private final RowAccumulator output;
     private final Map<Partition.Key, S> cache = new HashMap<>();
     private Batch delta;
@@ -52,7 +53,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         state = new Arrangement(context, "rows", shape, partitionColumns, false);
         delta = new Batch(width);
         input = context.createAccumulator(width, 0);
-        partitionKeys = new AccumulatorTable(partitionColumns.length, 0, pool, scratch);
+        partitionKeys = new KeyTable(partitionColumns.length, 0, scratch);
         output = context.createAccumulator(context.getNode().valueTypes().size(), 0);
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.output;
 
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
@@ -35,13 +36,10 @@ public final class DeltaChecksum {
     }
 
     private static void addColumn(long[] words, int count, ValuePool pool, long[] hashes) {
-        long minimum = 0;
-        for (int row = 0; row < count; row++) {
-            hashes[row] = hashes[row] * COLUMN_MULTIPLIER + words[row];
-            minimum = Math.min(minimum, words[row]);
-        }
-        for (int row = 0; row < count && !Words.isInline(minimum); row++) {
-            hashes[row] += pool.hash(words[row]) - words[row];
-        }
-    }
+        for (int row = 0; row < count; row++) { hashes[row] = hashes[row] * COLUMN_MULTIPLIER + words[row]; }
+if (!Handles.areInline(words, 0, count)) {
+for (int row = 0; row < count; row++) { hashes[row] += pool.hash(words[row]) - words[row]; }
 }
+}
+
+    }

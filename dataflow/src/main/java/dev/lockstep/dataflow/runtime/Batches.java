@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -36,12 +37,9 @@ public final class Batches {
 
     /** Returns {@link ValuePool#hash} of the first {@code count} words, which is {@code words} itself without handles. */
     public static long[] hashHandles(long[] words, int count, ValuePool pool, Scratch scratch) {
-        long minimum = 0;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, words[index]);
-        }
-        if (Words.isInline(minimum)) {
-            return words;
+        if (Handles.areInline(words, 0, count)) {
+
+    return words;
         }
         long[] hashes = scratch.allocateColumn();
         for (int index = 0; index < count; index++) {
@@ -59,15 +57,7 @@ public final class Batches {
         return bits < 0;
     }
 
-    /** Returns whether the first {@code count} words contain an error value. */
-    private static boolean containsError(long[] words, int count) {
-        // Subtracting 1 wraps NULL around to the largest word, which leaves the errors as the smallest.
-        long minimum = 0;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, words[index] - 1);
-        }
-        return Words.isError(minimum + 1);
-    }
+    
 
     /** Returns a chunk without the rows that have an error value in one of the given columns. */
     public static Batch removeErrorRows(Batch rows, int[] columnIndexes, Scratch scratch, ErrorHandler handler) {
@@ -89,7 +79,7 @@ public final class Batches {
 
     public static boolean containsError(Batch rows, int[] columnIndexes) {
         for (int column : columnIndexes) {
-            if (containsError(rows.getColumn(column), rows.getRowCount())) {
+            if (Words.containsError(rows.getColumn(column), rows.getRowCount())) {
                 return true;
             }
         }

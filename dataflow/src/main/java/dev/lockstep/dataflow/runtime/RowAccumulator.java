@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import java.util.function.Consumer;
@@ -15,23 +16,28 @@ public final class RowAccumulator {
     private static final int MAX_EAGER_KEY_COUNT = 2500;
     private static final int MAX_DEFERRED_ROWS = 1 << 17;
 
-    /** Other operators run between two chunks of an eager table and evict it, unless it is tiny. */
-    private static final int MAX_CACHED_EAGER_CAPACITY = 256;
+    private final int keyCount;
+private final int width;
+private final ValuePool pool;
+private final Scratch scratch;
 
-    private static final int MAX_CACHED_DEFERRED_CAPACITY = 8192;
+/** The values of a key are its measures and its weight. Keys stay in order, so the two rows of an update stay adjacent. */
+private final KeyTable table;
 
-    private final AccumulatorTable table;
-    private final ChunkBuffer deferredRows;
-    private final Consumer<Batch> deferredAdder;
+private final ChunkBuffer deferredRows;
+private final Consumer<Batch> deferredAdder = this::sumRows;
 
-    public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
-        table = new AccumulatorTable(keyCount, measureCount, pool, scratch);
-        deferredRows = new ChunkBuffer(keyCount + measureCount, scratch);
-        deferredAdder = chunk -> table.addRows(chunk, MAX_CACHED_DEFERRED_CAPACITY);
-    }
+public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
+this.keyCount = keyCount;
+this.width = keyCount + measureCount;
+this.pool = pool;
+this.scratch = scratch;
+table = new KeyTable(keyCount, measureCount + 1, scratch);
+deferredRows = new ChunkBuffer(width, scratch);
+}
 
     public boolean isEmpty() {
-        return table.isEmpty() && deferredRows.isEmpty();
+        return table.getSize() == 0 && deferredRows.isEmpty();
     }
 
     /** Returns the number of distinct keys at the last drain, including those whose sums were 0. */
@@ -42,7 +48,7 @@ public final class RowAccumulator {
     /** Adds a chunk whose columns are the keys followed by the measures. */
     public void addRows(Batch rows) {
         if (table.getPreviousSize() <= MAX_EAGER_KEY_COUNT) {
-            table.addRows(rows, MAX_CACHED_EAGER_CAPACITY);
+            sumRows(rows);
             return;
         }
         deferredRows.appendRows(rows, 0, rows.getRowCount());
@@ -57,9 +63,33 @@ public final class RowAccumulator {
     }
 
     public void drain(int maxChunkRows, Consumer<Batch> consumer) {
-        if (!isEmpty()) {
-            deferredRows.drain(deferredAdder);
-            table.drain(maxChunkRows, consumer);
-        }
-    }
+        if (isEmpty()) { return; }
+deferredRows.drain(deferredAdder);
+table.releaseSlots();
+long mark = scratch.getMark();
+for (int from = 0, to; from < table.getSize(); from = to) {
+to = Math.min(table.getSize(), from + maxChunkRows);
+// A retraction that ends a full chunk moves to the next one, which may start with its insertion.
+to -= to < table.getSize() && table.getColumn(width)[to - 1] < 0 ? 1 : 0;
+long[][] columns = table.copyColumns(width + 1, from, to - from);
+Batch chunk = Sums.dropZeroRows(new Batch(Arrays.copyOf(columns, width), columns[width], to - from), keyCount, scratch);
+if (!chunk.isEmpty()) { consumer.accept(chunk); }
+scratch.release(mark);
 }
+table.clear();
+}
+
+private void sumRows(Batch rows) {
+int count = rows.getRowCount();
+if (count == 0) { return; }
+long mark = scratch.getMark();
+int[] groups = scratch.allocateIndexes();
+table.numberKeys(rows, groups);
+for (int column = keyCount; column < width; column++) {
+Sums.addMeasures(rows.getColumn(column), groups, count, table.getColumn(column), pool);
+}
+Sums.addWeights(rows.getWeights(), groups, count, table.getColumn(width));
+scratch.release(mark);
+}
+
+    }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import dev.lockstep.state.memory.Prefetcher;
 import dev.lockstep.core.Batch;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -17,7 +18,8 @@ public final class Scratch {
 
     private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
-    private long[][] columns = new long[0][];
+    private final Prefetcher prefetcher = new Prefetcher();
+private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
     private int columnCount;
     private int indexCount;
@@ -40,7 +42,14 @@ public final class Scratch {
         return indexes[indexCount++];
     }
 
-    public long[][] allocateColumns(int count) {
+    /** Returns a column whose first {@code count} words are 0. */
+public long[] allocateZeros(int count) {
+long[] words = allocateColumn();
+Arrays.fill(words, 0, count, 0);
+return words;
+}
+
+public long[][] allocateColumns(int count) {
         long[][] allocated = new long[count][];
         for (int index = 0; index < count; index++) {
             allocated[index] = allocateColumn();
@@ -58,7 +67,9 @@ public final class Scratch {
         return wordArrays.getPeakElementCount() * Long.BYTES + slotArrays.getPeakElementCount() * Integer.BYTES;
     }
 
-    ArrayPool<long[]> getWordArrays() {
+    Prefetcher getPrefetcher() { return prefetcher; }
+
+ArrayPool<long[]> getWordArrays() {
         return wordArrays;
     }
 
@@ -87,7 +98,18 @@ public final class Scratch {
         return count == rows.getRowCount() ? rows : gatherRows(rows, selection, 0, count);
     }
 
-    /** Returns a copy of the rows at the {@code count} indexes that start at {@code indexes[from]}. */
+    /** Returns the rows whose element of {@code conditions} is not 0. */
+public Batch selectNonzeroRows(Batch rows, long[] conditions) {
+int[] selection = allocateIndexes();
+int count = 0;
+for (int row = 0; row < rows.getRowCount(); row++) {
+selection[count] = row;
+count += (int) ((conditions[row] | -conditions[row]) >>> (Long.SIZE - 1));
+}
+return selectRows(rows, selection, count);
+}
+
+/** Returns a copy of the rows at the {@code count} indexes that start at {@code indexes[from]}. */
     public Batch gatherRows(Batch rows, int[] indexes, int from, int count) {
         long[][] gathered = new long[rows.getColumnCount()][];
         for (int column = 0; column < gathered.length; column++) {

@@ -36,17 +36,6 @@ public final class ProbeBuffers {
         prefetcher.prefetchRanges(addresses, count, sizeBytes);
     }
 
-    /** Sets one column of the rows at the first {@code count} addresses. */
-    public void scatterWords(int count, int column, long[] source, int sourceOffset) {
-        for (int index = 0; index < count; index++) {
-            Memory.putWord(addresses[index], column, source[sourceOffset + index]);
-        }
-    }
+    
 
-    /** Copies one column of the rows at the first {@code count} addresses. */
-    public void gatherWords(int count, int column, long[] target, int targetOffset) {
-        for (int index = 0; index < count; index++) {
-            target[targetOffset + index] = Memory.getWord(addresses[index], column);
-        }
     }
-}
