@@ -7,12 +7,14 @@ package dev.lockstep.core;
 public final class Handles {
     private int[] indexes = new int[0];
 
-    /** Returns whether all of {@code words[from..to)} are inline. The JIT vectorizes this form, but not a plain minimum. */
-public static boolean areInline(long[] words, int from, int to) {
-long signs = 0;
-for (int index = from; index < to; index++) { signs |= ((words[index] ^ Words.NULL) >>> Words.SPECIAL_BITS) - 1; }
-return signs >= 0;
-}
+    /** Returns whether all of {@code words[from..to)} are inline. */
+    public static boolean areInline(long[] words, int from, int to) {
+        long signs = 0;
+        for (int index = from; index < to; index++) {
+            signs |= Words.getSpecialSign(words[index]);
+        }
+        return signs >= 0;
+    }
 
     /** Sets {@code hashes[0..to - from)} to {@link ValuePool#hash} of each of {@code words[from..to)}. */
     public void hashAll(long[] words, int from, int to, long[] hashes, ValuePool pool) {

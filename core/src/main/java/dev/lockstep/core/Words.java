@@ -14,10 +14,10 @@ package dev.lockstep.core;
  * days and timestamps microseconds since 1970. See {@link IntegerWords}, {@link TextWords} and {@link DecimalWords}.
  */
 public final class Words {
-    static final int SPECIAL_BITS = 40;
-static final int ERROR_ID_BITS = 16;
+    private static final int SPECIAL_BITS = 40;
+    private static final int ERROR_ID_BITS = 16;
 
-public static final long NULL = Long.MIN_VALUE;
+    public static final long NULL = Long.MIN_VALUE;
     public static final long FALSE = 0;
     public static final long TRUE = 1;
     public static final long MIN_INLINE = Long.MIN_VALUE + (1L << SPECIAL_BITS);
@@ -31,22 +31,31 @@ public static final long NULL = Long.MIN_VALUE;
         return word >= MIN_INLINE;
     }
 
+    /** Returns a negative number unless the word is inline. The JIT vectorizes an OR of these, but not a minimum of words. */
+    public static long getSpecialSign(long word) {
+        return ((word ^ NULL) >>> SPECIAL_BITS) - 1;
+    }
+
     public static boolean isHandle(long word) {
         return (word >> 32) == (FIRST_HANDLE >> 32);
     }
 
     public static boolean isError(long word) {
-        return word != NULL && word < NULL + ERROR_ID_LIMIT;
+        // Subtracting 1 wraps NULL around to the largest word, which saves a branch that NULLs would make
+        // unpredictable.
+        return word - 1 < NULL + ERROR_ID_LIMIT - 1;
     }
 
     /** Returns whether one of the first {@code count} words is an error, in a loop that vectorizes. */
-public static boolean containsError(long[] words, int count) {
-long signs = 0;
-for (int index = 0; index < count; index++) { signs |= ((words[index] - (NULL + 1)) >>> ERROR_ID_BITS) - 1; }
-return signs < 0;
-}
+    public static boolean containsError(long[] words, int count) {
+        long signs = 0;
+        for (int index = 0; index < count; index++) {
+            signs |= ((words[index] - (NULL + 1)) >>> ERROR_ID_BITS) - 1;
+        }
+        return signs < 0;
+    }
 
-public static boolean isNullOrError(long word) {
+    public static boolean isNullOrError(long word) {
         return word < NULL + ERROR_ID_LIMIT;
     }
 

@@ -1,7 +1,7 @@
 package dev.lockstep.state;
 
-import dev.lockstep.core.Handles;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -112,7 +112,7 @@ public final class RowTable {
             storage.appendRows(blockSize, rows, buffers.addresses);
             for (int column = 0; column < layout.getWidth(); column++) {
                 buffers.handles.retainAll(columns[column], from, from + blockSize, pool);
-                buffers.scatterWords(blockSize, column, columns[column], from);
+                Memory.scatterWords(buffers.addresses, blockSize, column, columns[column], from);
             }
             index.getSlots().insertAll(hashes, rows, blockSize);
             if (groups != null) {
@@ -215,29 +215,34 @@ public final class RowTable {
         Memory.putWord(address, column, word);
     }
 
-    /** Prepares the first {@code count} of {@code rows} for {@link #setAll}, and sets their addresses, valid until an insertion. */
-public void beginUpdates(int[] rows, int count, long[] addresses) {
-for (int index = 0; index < count; index++) {
-tracker.markUpdated(rows[index]);
-addresses[index] = storage.getAddress(rows[index]);
-}
-}
+    /** The batched form of {@link #getAddress}. */
+    public void getAddresses(int[] rows, int count, long[] addresses) {
+        for (int index = 0; index < count; index++) {
+            addresses[index] = storage.getAddress(rows[index]);
+        }
+    }
 
-/**
- * The batched form of {@link #set}, after {@link #beginUpdates}. A row may repeat.
- *
- * @param oldWords the words that the cells have before each write
- */
-public void setAll(int[] rows, long[] addresses, int count, int column, long[] oldWords, long[] newWords) {
-if (!Handles.areInline(oldWords, 0, count) || !Handles.areInline(newWords, 0, count)) {
-for (int index = 0; index < count; index++) { set(rows[index], column, newWords[index]); }
-return;
-}
-Memory.scatterWords(addresses, count, column, newWords, 0);
-for (int from = 0; undoLog != null && from < count; from += KeyIndex.BLOCK_SIZE) {
-undoLog.logInlineUpdates(rows, from, Math.min(count, from + KeyIndex.BLOCK_SIZE), column, oldWords, newWords);
-}
-}
+    /**
+     * The batched form of {@link #set}, for distinct rows and their {@linkplain #getAddresses addresses}.
+     *
+     * @param oldWords the words that the cells have now
+     */
+    public void setAll(int[] rows, long[] addresses, int count, int column, long[] oldWords, long[] newWords) {
+        if (!Handles.areInline(oldWords, 0, count) || !Handles.areInline(newWords, 0, count)) {
+            for (int index = 0; index < count; index++) {
+                set(rows[index], column, newWords[index]);
+            }
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            tracker.markUpdated(rows[index], 1L << column);
+        }
+        Memory.scatterWords(addresses, count, column, newWords, 0);
+        for (int from = 0; undoLog != null && from < count; from += KeyIndex.BLOCK_SIZE) {
+            undoLog.logInlineUpdates(
+                    rows, from, Math.min(count, from + KeyIndex.BLOCK_SIZE), column, oldWords, newWords);
+        }
+    }
 
     /** Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion or a batched lookup in this table, or the end of the step. */
     public long getAddress(int row) {

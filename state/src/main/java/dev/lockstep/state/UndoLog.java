@@ -109,21 +109,22 @@ final class UndoLog {
     }
 
     /** The batched form of {@link #logUpdate} for inline words. Each entry is written in full, and kept as far as it is needed. */
-void logInlineUpdates(int[] rows, int from, int to, int column, long[] oldWords, long[] newWords) {
-reserve(2 * (to - from));
-long address = writeAddress;
-for (int index = from; index < to; index++) {
-long difference = oldWords[index] - newWords[index];
-long overflowMask = ((difference - OVERFLOW - 1) | (-OVERFLOW - 1 - difference)) >> (Long.SIZE - 1);
-long isNeeded = ((difference | -difference) & (rows[index] - (long) stepRowLimit)) >> (Long.SIZE - 1);
-Memory.putWord(address, 0, toHeader(rows[index], column, difference ^ ((difference ^ OVERFLOW) & overflowMask)));
-Memory.putWord(address, 1, difference);
-address += (Long.BYTES + (Long.BYTES & overflowMask)) & isNeeded;
-}
-writeAddress = address;
-}
+    void logInlineUpdates(int[] rows, int from, int to, int column, long[] oldWords, long[] newWords) {
+        reserve(2 * (to - from));
+        long address = writeAddress;
+        for (int index = from; index < to; index++) {
+            long difference = oldWords[index] - newWords[index];
+            long overflowMask = ((difference - OVERFLOW - 1) | (-OVERFLOW - 1 - difference)) >> (Long.SIZE - 1);
+            long isNeeded = ((difference | -difference) & (rows[index] - (long) stepRowLimit)) >> (Long.SIZE - 1);
+            Memory.putWord(
+                    address, 0, toHeader(rows[index], column, difference ^ ((difference ^ OVERFLOW) & overflowMask)));
+            Memory.putWord(address, 1, difference);
+            address += (Long.BYTES + (Long.BYTES & overflowMask)) & isNeeded;
+        }
+        writeAddress = address;
+    }
 
-void logInsert(int row) {
+    void logInsert(int row) {
         reserve(1);
         if (row < stepRowLimit) {
             append(toHeader(row, INSERTED, 0));

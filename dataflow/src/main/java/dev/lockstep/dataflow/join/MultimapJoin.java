@@ -1,11 +1,10 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.core.Batch;
-
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ResourceLimits;

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.Sums;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
@@ -9,6 +8,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.Sums;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.physical.PhysicalNode;
@@ -126,58 +126,69 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
     }
 
     /** Emits the updates apart from the new and the removed groups, because a chunk of only updates is faster to process. */
-private void applyChunk(Batch changes) {
-int[] rows = scratch.allocateIndexes();
-Batch updates = updateGroups(changes, rows);
-long[] counts = updates.getColumn(keyCount);
-if (!Sums.containsZero(counts, updates.getRowCount())) { emitRows(updates); return; }
-int[] updateRows = scratch.allocateIndexes();
-int[] otherRows = scratch.allocateIndexes();
-int updateCount = 0;
-int otherCount = 0;
-for (int oldRow = 0; oldRow < updates.getRowCount(); oldRow += 2) {
-int hasOldRow = Long.signum(counts[oldRow]) & 1;
-int hasNewRow = Long.signum(counts[oldRow + 1]) & 1;
-updateRows[updateCount] = oldRow;
-updateRows[updateCount + 1] = oldRow + 1;
-updateCount += 2 * (hasOldRow & hasNewRow);
-otherRows[otherCount] = oldRow + hasNewRow;
-otherCount += hasOldRow ^ hasNewRow;
-if (hasNewRow == 0) { table.remove(rows[oldRow / 2]); }
-}
-emitRows(scratch.gatherRows(updates, updateRows, 0, updateCount));
-emitRows(scratch.gatherRows(updates, otherRows, 0, otherCount));
-}
+    private void applyChunk(Batch changes) {
+        int[] rows = scratch.allocateIndexes();
+        Batch updates = updateGroups(changes, rows);
+        long[] counts = updates.getColumn(keyCount);
+        if (!Sums.containsZero(counts, updates.getRowCount())) {
+            emitRows(updates);
+            return;
+        }
+        int[] updateRows = scratch.allocateIndexes();
+        int[] otherRows = scratch.allocateIndexes();
+        int updateCount = 0;
+        int otherCount = 0;
+        for (int oldRow = 0; oldRow < updates.getRowCount(); oldRow += 2) {
+            int hasOldRow = Long.signum(counts[oldRow]) & 1;
+            int hasNewRow = Long.signum(counts[oldRow + 1]) & 1;
+            updateRows[updateCount] = oldRow;
+            updateRows[updateCount + 1] = oldRow + 1;
+            updateCount += 2 * (hasOldRow & hasNewRow);
+            otherRows[otherCount] = oldRow + hasNewRow;
+            otherCount += hasOldRow ^ hasNewRow;
+            if (hasNewRow == 0) {
+                table.remove(rows[oldRow / 2]);
+            }
+        }
+        emitRows(scratch.gatherRows(updates, updateRows, 0, updateCount));
+        emitRows(scratch.gatherRows(updates, otherRows, 0, otherCount));
+    }
 
-/** Adds the changes to the groups, whose row ids it sets, and returns each group's old and new stored row. */
-private Batch updateGroups(Batch changes, int[] rows) {
-int count = changes.getRowCount();
-table.findOrInsertAll(changes.getColumns(), count, rows);
-long[] addresses = scratch.allocateColumn();
-table.beginUpdates(rows, count, addresses);
-long[][] updates = new long[layout.getWidth()][];
-for (int column = 0; column < keyCount; column++) {
-updates[column] = Updates.interleaveWords(changes.getColumn(column), changes.getColumn(column), count, scratch);
-}
-long[] oldWords = scratch.allocateColumn();
-long[] newWords = scratch.allocateColumn();
-for (int column = keyCount; column < updates.length; column++) {
-Memory.gatherWords(addresses, count, column, oldWords, 0);
-long[] addends = column == keyCount ? changes.getWeights() : changes.getColumn(column - 1);
-boolean isChanged = !Sums.areZero(addends, count);
-if (isChanged) {
-addWords(column, oldWords, addends, count, newWords);
-table.setAll(rows, addresses, count, column, oldWords, newWords);
-}
-updates[column] = Updates.interleaveWords(oldWords, isChanged ? newWords : oldWords, count, scratch);
-}
-return Updates.createBatch(updates, count);
-}
+    /** Adds the changes to the groups, whose row ids it sets, and returns each group's old and new stored row. */
+    private Batch updateGroups(Batch changes, int[] rows) {
+        int count = changes.getRowCount();
+        table.findOrInsertAll(changes.getColumns(), count, rows);
+        long[] addresses = scratch.allocateColumn();
+        table.getAddresses(rows, count, addresses);
+        long[][] updates = new long[layout.getWidth()][];
+        for (int column = 0; column < keyCount; column++) {
+            updates[column] =
+                    Updates.interleaveWords(changes.getColumn(column), changes.getColumn(column), count, scratch);
+        }
+        long[] oldWords = scratch.allocateColumn();
+        long[] newWords = scratch.allocateColumn();
+        for (int column = keyCount; column < updates.length; column++) {
+            Memory.gatherWords(addresses, count, column, oldWords, 0);
+            long[] addends = column == keyCount ? changes.getWeights() : changes.getColumn(column - 1);
+            boolean isChanged = !Sums.areZero(addends, count);
+            if (isChanged) {
+                addWords(column, oldWords, addends, count, newWords);
+                table.setAll(rows, addresses, count, column, oldWords, newWords);
+            }
+            updates[column] = Updates.interleaveWords(oldWords, isChanged ? newWords : oldWords, count, scratch);
+        }
+        return Updates.createBatch(updates, count);
+    }
 
-private void addWords(int column, long[] oldWords, long[] addends, int count, long[] sums) {
-if (column > keyCount) { Sums.addMeasures(oldWords, addends, count, sums, pool); return; }
-for (int index = 0; index < count; index++) { sums[index] = Math.addExact(oldWords[index], addends[index]); }
-}
+    private void addWords(int column, long[] oldWords, long[] addends, int count, long[] sums) {
+        if (column > keyCount) {
+            Sums.addMeasures(oldWords, addends, count, sums, pool);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            sums[index] = Math.addExact(oldWords[index], addends[index]);
+        }
+    }
 
     private void emitRows(Batch storedRows) {
         finishSums(storedRows);

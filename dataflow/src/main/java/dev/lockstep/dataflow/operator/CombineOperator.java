@@ -1,17 +1,15 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.Sums;
-import dev.lockstep.core.Words;
-import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
-
+import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
-
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.Sums;
+import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.value.Measures;
@@ -39,7 +37,6 @@ public final class CombineOperator extends StreamOperator {
     private final ColumnEvaluator evaluator;
 
     private final RowAccumulator sums;
-    
 
     private final BitSet readColumns = new BitSet();
     private boolean isHashed;
@@ -67,9 +64,8 @@ public final class CombineOperator extends StreamOperator {
             }
         }
         evaluator = new ColumnEvaluator(expressions, context);
-        
 
-    sums = context.createAccumulator(keyCount, measures.size());
+        sums = context.createAccumulator(keyCount, measures.size());
     }
 
     @Override
@@ -107,11 +103,14 @@ public final class CombineOperator extends StreamOperator {
     }
 
     private Batch combineRows(Batch rows) {
-Batch combined = evaluateRows(rows);
-if (Updates.areUpdates(combined, keyCount)) { combined = mergeUpdates(combined); }
-else if (Batches.containsRetraction(combined)) { combined = mergeAdjacentRows(combined); }
-return Sums.dropZeroRows(combined, keyCount, scratch);
-}
+        Batch combined = evaluateRows(rows);
+        if (Updates.areUpdates(combined, keyCount)) {
+            combined = mergeUpdates(combined);
+        } else if (Batches.containsRetraction(combined)) {
+            combined = mergeAdjacentRows(combined);
+        }
+        return Sums.dropZeroRows(combined, keyCount, scratch);
+    }
 
     /** Returns the keys and measures of each row of a chunk, without adding up any rows. */
     public Batch evaluateRows(Batch rows) {
@@ -133,55 +132,65 @@ return Sums.dropZeroRows(combined, keyCount, scratch);
 
     private long[] multiplyValues(long[] values, DataType type, Batch rows) {
         long[] terms = scratch.allocateColumn();
-Sums.multiplyValues(values, type, rows, terms, pool);
-return terms;
-}
-
-/** Returns each term if its condition is true, the measure of its error if it is one, and otherwise 0. */
-private long[] applyConditions(long[] terms, long[] conditions, Batch rows) {
-int count = rows.getRowCount();
-long[] selected = scratch.allocateColumn();
-for (int row = 0; row < count; row++) { selected[row] = terms[row] & -(conditions[row] & 1); }
-if (Words.containsError(conditions, count)) {
-for (int row = 0; row < count; row++) {
-if (Words.isError(conditions[row])) {
-selected[row] = Measures.multiply(Measures.fromFixedPoint(conditions[row], pool), rows.getWeight(row), pool);
-}}}
-return selected;
-}
-
-private Batch mergeUpdates(Batch rows) {
-int count = rows.getRowCount() / 2;
-long[][] columns = new long[rows.getColumnCount()][];
-for (int column = 0; column < keyCount; column++) { columns[column] = Updates.selectNewWords(rows.getColumn(column), count, scratch); }
-for (int column = keyCount; column < columns.length; column++) {
-columns[column] = scratch.allocateColumn();
-Sums.addPairs(rows.getColumn(column), count, columns[column], pool);
-}
-return new Batch(columns, scratch.allocateZeros(count), count);
-}
-
-private Batch mergeAdjacentRows(Batch rows) {
-int rowCount = rows.getRowCount();
-long[] differences = Updates.compareAdjacentRows(rows, keyCount, scratch);
-if (!Sums.containsZero(differences, rowCount)) { return rows; }
-int[] groups = scratch.allocateIndexes();
-int[] lastRows = scratch.allocateIndexes();
-int count = 0;
-for (int row = 0; row < rowCount; row++) {
-groups[row] = count;
-lastRows[count] = row;
-count += (int) ((differences[row] | -differences[row]) >>> (Long.SIZE - 1));
-}
-long[][] columns = new long[rows.getColumnCount()][];
-for (int column = 0; column < keyCount; column++) { columns[column] = scratch.gatherWords(rows.getColumn(column), lastRows, 0, count); }
-for (int column = keyCount; column < columns.length; column++) {
-columns[column] = scratch.allocateZeros(count);
-Sums.addMeasures(rows.getColumn(column), groups, rowCount, columns[column], pool);
-}
-long[] weights = scratch.allocateZeros(count);
-Sums.addWeights(rows.getWeights(), groups, rowCount, weights);
-return new Batch(columns, weights, count);
-}
-
+        Sums.multiplyValues(values, type, rows, terms, pool);
+        return terms;
     }
+
+    /** Returns each term if its condition is true, the measure of its error if it is one, and otherwise 0. */
+    private long[] applyConditions(long[] terms, long[] conditions, Batch rows) {
+        int count = rows.getRowCount();
+        long[] selected = scratch.allocateColumn();
+        for (int row = 0; row < count; row++) {
+            selected[row] = terms[row] & -(conditions[row] & 1);
+        }
+        if (Words.containsError(conditions, count)) {
+            for (int row = 0; row < count; row++) {
+                if (Words.isError(conditions[row])) {
+                    selected[row] = Measures.multiply(
+                            Measures.fromFixedPoint(conditions[row], pool), rows.getWeight(row), pool);
+                }
+            }
+        }
+        return selected;
+    }
+
+    private Batch mergeUpdates(Batch rows) {
+        int count = rows.getRowCount() / 2;
+        long[][] columns = new long[rows.getColumnCount()][];
+        for (int column = 0; column < keyCount; column++) {
+            columns[column] = Updates.selectNewWords(rows.getColumn(column), count, scratch);
+        }
+        for (int column = keyCount; column < columns.length; column++) {
+            columns[column] = scratch.allocateColumn();
+            Sums.addPairs(rows.getColumn(column), count, columns[column], pool);
+        }
+        return new Batch(columns, scratch.allocateZeros(count), count);
+    }
+
+    private Batch mergeAdjacentRows(Batch rows) {
+        int rowCount = rows.getRowCount();
+        long[] differences = Updates.compareAdjacentRows(rows, keyCount, scratch);
+        if (!Sums.containsZero(differences, rowCount)) {
+            return rows;
+        }
+        int[] groups = scratch.allocateIndexes();
+        int[] lastRows = scratch.allocateIndexes();
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            groups[row] = count;
+            lastRows[count] = row;
+            count += (int) ((differences[row] | -differences[row]) >>> (Long.SIZE - 1));
+        }
+        long[][] columns = new long[rows.getColumnCount()][];
+        for (int column = 0; column < keyCount; column++) {
+            columns[column] = scratch.gatherWords(rows.getColumn(column), lastRows, 0, count);
+        }
+        for (int column = keyCount; column < columns.length; column++) {
+            columns[column] = scratch.allocateZeros(count);
+            Sums.addMeasures(rows.getColumn(column), groups, rowCount, columns[column], pool);
+        }
+        long[] weights = scratch.allocateZeros(count);
+        Sums.addWeights(rows.getWeights(), groups, rowCount, weights);
+        return new Batch(columns, weights, count);
+    }
+}

@@ -1,11 +1,10 @@
 package dev.lockstep.dataflow.order;
 
-import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.core.Batch;
-
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
+import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
@@ -34,6 +33,9 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Partitions are updated in blocks of about this many changes, so that their stored rows stay cached. */
     private static final int BLOCK_ROWS = 512;
+
+    /** So few changed partitions are one block, whose changes are stored without sorting them. */
+    private static final int MAX_SINGLE_BLOCK_PARTITIONS = 256;
 
     private static final int MAX_RETAINED_DELTA_ROWS = 1 << 16;
 
@@ -91,7 +93,10 @@ abstract class PartitionOperator<S> extends StreamOperator {
         int[] ends = sortByPartition(rows);
         for (int from = 0, to = 0; from < ends.length; from = to) {
             int firstIndex = from == 0 ? 0 : ends[from - 1];
-            while (to < ends.length && (to == from || ends[to] - firstIndex <= BLOCK_ROWS)) {
+            while (to < ends.length
+                    && (to == from
+                            || ends.length <= MAX_SINGLE_BLOCK_PARTITIONS
+                            || ends[to] - firstIndex <= BLOCK_ROWS)) {
                 to++;
             }
             long mark = scratch.getMark();
@@ -158,6 +163,10 @@ abstract class PartitionOperator<S> extends StreamOperator {
     }
 
     private void storeChanges(int[] rows, int from, int to) {
+        if (to - from == delta.getRowCount()) {
+            scratch.forEachChunk(delta, state::addRows);
+            return;
+        }
         long mark = scratch.getMark();
         for (int start = from; start < to; start += Scratch.CHUNK_ROWS) {
             state.addRows(scratch.gatherRows(delta, rows, start, Math.min(Scratch.CHUNK_ROWS, to - start)));

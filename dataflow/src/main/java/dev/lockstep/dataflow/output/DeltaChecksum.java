@@ -1,10 +1,9 @@
 package dev.lockstep.dataflow.output;
 
-import dev.lockstep.core.Handles;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Words;
 import java.util.Arrays;
 
 /**
@@ -17,29 +16,32 @@ public final class DeltaChecksum {
     private DeltaChecksum() {}
 
     public static long compute(Batch rows, ValuePool pool) {
-        return compute(rows, pool, new long[rows.getRowCount()]);
+        long[] checksums = new long[rows.getRowCount()];
+        computeByRow(rows, pool, checksums);
+        return Arrays.stream(checksums).sum();
     }
 
-    /** Computes the checksum column by column, in loops that vectorize; {@code hashes} is scratch space for each row. */
-    public static long compute(Batch rows, ValuePool pool, long[] hashes) {
+    /** Sets {@code checksums} to each row's part of the checksum. It works column by column, in loops that vectorize. */
+    public static void computeByRow(Batch rows, ValuePool pool, long[] checksums) {
         int count = rows.getRowCount();
-        Arrays.fill(hashes, 0, count, 0);
+        Arrays.fill(checksums, 0, count, 0);
         for (long[] column : rows.getColumns()) {
-            addColumn(column, count, pool, hashes);
+            addColumn(column, count, pool, checksums);
         }
         long[] weights = rows.getWeights();
-        long checksum = 0;
         for (int row = 0; row < count; row++) {
-            checksum += weights[row] * Hashing.combine(Hashing.SEED, hashes[row]);
+            checksums[row] = weights[row] * Hashing.combine(Hashing.SEED, checksums[row]);
         }
-        return checksum;
     }
 
     private static void addColumn(long[] words, int count, ValuePool pool, long[] hashes) {
-        for (int row = 0; row < count; row++) { hashes[row] = hashes[row] * COLUMN_MULTIPLIER + words[row]; }
-if (!Handles.areInline(words, 0, count)) {
-for (int row = 0; row < count; row++) { hashes[row] += pool.hash(words[row]) - words[row]; }
-}
-}
-
+        for (int row = 0; row < count; row++) {
+            hashes[row] = hashes[row] * COLUMN_MULTIPLIER + words[row];
+        }
+        if (!Handles.areInline(words, 0, count)) {
+            for (int row = 0; row < count; row++) {
+                hashes[row] += pool.hash(words[row]) - words[row];
+            }
+        }
     }
+}

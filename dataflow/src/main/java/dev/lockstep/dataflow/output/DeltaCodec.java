@@ -6,6 +6,7 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import java.util.stream.IntStream;
 
 /**
  * The byte format of a view's delta: one or more blocks, so the concatenation of two deltas of a view is a delta.
@@ -50,18 +51,25 @@ public final class DeltaCodec {
 
     /** Appends {@code rows} as one block. */
     public void encode(Batch rows, ValuePool pool, ByteWriter writer) {
-        int rowCount = rows.getRowCount();
-        reserveScratch(rowCount);
+        encode(rows, IntStream.range(0, rows.getRowCount()).toArray(), 0, rows.getRowCount(), pool, writer);
+    }
+
+    /** Appends the rows {@code selection[from..to)}, which ascend, as one block. */
+    public void encode(Batch rows, int[] selection, int from, int to, ValuePool pool, ByteWriter writer) {
+        reserveScratch(to - from);
         long[] weights = rows.getWeights();
         int updateCount = 0;
         int otherCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            if (weights[row] == -1 && row + 1 < rowCount && weights[row + 1] == 1) {
-                updateRows[updateCount++] = row++;
+        for (int index = from; index < to; index++) {
+            int row = selection[index];
+            if (weights[row] == -1 && index + 1 < to && selection[index + 1] == row + 1 && weights[row + 1] == 1) {
+                updateRows[updateCount++] = row;
+                index++;
             } else {
                 otherRows[otherCount++] = row;
             }
         }
+
         writer.writeVarint(rows.getColumnCount()).writeVarint(updateCount);
         if (updateCount > 0) {
             for (long[] column : rows.getColumns()) {
@@ -111,12 +119,13 @@ public final class DeltaCodec {
 
     /** A difference from or to a handle would depend on the pool. */
     private boolean areDifferencesInline(int count) {
-        long minimum = 0;
+        long signs = 0;
         for (int index = 0; index < count; index++) {
-            long difference = newWords[index];
-            minimum = Math.min(minimum, Math.min(difference, Math.min(oldWords[index], oldWords[index] + difference)));
+            signs |= Words.getSpecialSign(oldWords[index])
+                    | Words.getSpecialSign(newWords[index])
+                    | Words.getSpecialSign(oldWords[index] + newWords[index]);
         }
-        return Words.isInline(minimum);
+        return signs >= 0;
     }
 
     private void decodeUpdates(ByteReader reader, Batch rows, ValuePool pool) {

@@ -1,7 +1,7 @@
 package dev.lockstep.dataflow.runtime;
 
-import dev.lockstep.core.Handles;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import java.util.stream.IntStream;
@@ -39,7 +39,7 @@ public final class Batches {
     public static long[] hashHandles(long[] words, int count, ValuePool pool, Scratch scratch) {
         if (Handles.areInline(words, 0, count)) {
 
-    return words;
+            return words;
         }
         long[] hashes = scratch.allocateColumn();
         for (int index = 0; index < count; index++) {
@@ -56,8 +56,6 @@ public final class Batches {
         }
         return bits < 0;
     }
-
-    
 
     /** Returns a chunk without the rows that have an error value in one of the given columns. */
     public static Batch removeErrorRows(Batch rows, int[] columnIndexes, Scratch scratch, ErrorHandler handler) {

@@ -2,8 +2,9 @@ package dev.lockstep.dataflow.runtime;
 
 import com.google.common.math.IntMath;
 import dev.lockstep.core.Batch;
-import java.util.Arrays;
 import dev.lockstep.dataflow.codegen.KeyHash;
+import java.util.Arrays;
+
 /**
  * Numbers distinct keys in the order of their first occurrence. It holds memory only while it is not empty.
  *
@@ -38,30 +39,42 @@ public final class KeyTable {
         Arrays.fill(columns, NO_WORDS);
     }
 
-    public int getSize() { return size; }
+    public int getSize() {
+        return size;
+    }
 
     /** Returns the size before the table was last cleared. */
-    int getPreviousSize() { return previousSize; }
+    int getPreviousSize() {
+        return previousSize;
+    }
 
     /** Returns a key or value column, which {@link #numberKeys} may replace. */
-    long[] getColumn(int column) { return columns[column]; }
+    long[] getColumn(int column) {
+        return columns[column];
+    }
 
     /** Sets {@code numbers} to the number of each row's key, which is in the chunk's leading columns. */
     public void numberKeys(Batch rows, int[] numbers) {
         long mark = scratch.getMark();
         int count = rows.getRowCount();
-        if (slots.length == 0) { grow(); }
+        if (slots.length == 0) {
+            grow();
+        }
         int[] hashes = hashKeys(rows.getColumns(), count);
         int[] absentRows = scratch.allocateIndexes();
         int absentCount = findHashes(hashes, count, numbers, absentRows);
         int oldSize = size;
         for (int from = 0; from < absentCount; ) {
-            if (getCapacity() - size <= getCapacity() / 16) { grow(); }
+            if (getCapacity() - size <= getCapacity() / 16) {
+                grow();
+            }
             int to = Math.min(absentCount, from + getCapacity() - size);
             insertHashes(rows, hashes, absentRows, from, to, numbers);
             from = to;
         }
-        if (size - oldSize < count && !hasKeys(rows, numbers)) { resolveCollisions(rows, hashes, numbers); }
+        if (size - oldSize < count && !hasKeys(rows, numbers)) {
+            resolveCollisions(rows, hashes, numbers);
+        }
         scratch.release(mark);
     }
 
@@ -73,7 +86,9 @@ public final class KeyTable {
 
     public void clear() {
         releaseSlots();
-        for (int column = 0; column < columns.length; column++) { replaceColumn(column, NO_WORDS); }
+        for (int column = 0; column < columns.length; column++) {
+            replaceColumn(column, NO_WORDS);
+        }
         previousSize = size;
         size = 0;
     }
@@ -90,8 +105,12 @@ public final class KeyTable {
         int mask = table.length - 1;
         int shift = Integer.numberOfLeadingZeros(mask);
         int bits = numberBits;
-        for (int row = 0; row < count; row++) { numbers[row] = hashes[row] >>> shift; }
-        if (table.length >= MIN_PREFETCHED_SLOT_COUNT) { scratch.getPrefetcher().prefetchElements(table, numbers, count); }
+        for (int row = 0; row < count; row++) {
+            numbers[row] = hashes[row] >>> shift;
+        }
+        if (table.length >= MIN_PREFETCHED_SLOT_COUNT) {
+            scratch.getPrefetcher().prefetchElements(table, numbers, count);
+        }
         // Subtracting the base leaves a matching slot's key number, and more than any number of another slot, unsigned.
         for (int row = 0; row < count; row++) {
             int base = (hashes[row] << bits) + 1 + Integer.MIN_VALUE;
@@ -120,7 +139,9 @@ public final class KeyTable {
             int tag = hashes[row] << bits;
             int slot = hashes[row] >>> shift;
             int content = table[slot & mask];
-            while (content != 0 && (content ^ tag) >>> bits != 0) { content = table[++slot & mask]; }
+            while (content != 0 && (content ^ tag) >>> bits != 0) {
+                content = table[++slot & mask];
+            }
             if (content == 0) {
                 absentRows[from + newSize - oldSize] = row;
                 content = tag | ++newSize;
@@ -136,9 +157,13 @@ public final class KeyTable {
         for (int column = 0; column < keyWidth; column++) {
             long[] source = rows.getColumn(column);
             long[] target = columns[column];
-            for (int index = 0; index < count; index++) { target[offset + index] = source[newRows[from + index]]; }
+            for (int index = 0; index < count; index++) {
+                target[offset + index] = source[newRows[from + index]];
+            }
         }
-        for (int column = keyWidth; column < columns.length; column++) { Arrays.fill(columns[column], offset, offset + count, 0); }
+        for (int column = keyWidth; column < columns.length; column++) {
+            Arrays.fill(columns[column], offset, offset + count, 0);
+        }
         size += count;
     }
 
@@ -147,7 +172,9 @@ public final class KeyTable {
         for (int column = 0; column < keyWidth; column++) {
             long[] words = rows.getColumn(column);
             long[] stored = columns[column];
-            for (int row = 0; row < rows.getRowCount(); row++) { difference |= stored[numbers[row]] ^ words[row]; }
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                difference |= stored[numbers[row]] ^ words[row];
+            }
         }
         return difference == 0;
     }
@@ -155,10 +182,16 @@ public final class KeyTable {
     /** Renumbers the rows that got the number of another key with the same hash. */
     private void resolveCollisions(Batch rows, int[] hashes, int[] numbers) {
         for (int row = 0; row < rows.getRowCount(); row++) {
-            if (hasKey(numbers[row], rows, row)) { continue; }
-            if (size == getCapacity()) { grow(); }
+            if (hasKey(numbers[row], rows, row)) {
+                continue;
+            }
+            if (size == getCapacity()) {
+                grow();
+            }
             int slot = getHomeSlot(hashes[row]);
-            while (slots[slot] != 0 && !hasKey(getNumber(slot), rows, row)) { slot = (slot + 1) & (slots.length - 1); }
+            while (slots[slot] != 0 && !hasKey(getNumber(slot), rows, row)) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
             if (slots[slot] == 0) {
                 slots[slot] = hashes[row] << numberBits | (size + 1);
                 appendKeys(rows, new int[] {row}, 0, 1);
@@ -169,16 +202,24 @@ public final class KeyTable {
 
     private boolean hasKey(int number, Batch rows, int row) {
         for (int column = 0; column < keyWidth; column++) {
-            if (columns[column][number] != rows.getWord(column, row)) { return false; }
+            if (columns[column][number] != rows.getWord(column, row)) {
+                return false;
+            }
         }
         return true;
     }
 
-    private int getHomeSlot(int hash) { return hash >>> Integer.numberOfLeadingZeros(slots.length - 1); }
+    private int getHomeSlot(int hash) {
+        return hash >>> Integer.numberOfLeadingZeros(slots.length - 1);
+    }
 
-    private int getNumber(int slot) { return (slots[slot] & ((1 << numberBits) - 1)) - 1; }
+    private int getNumber(int slot) {
+        return (slots[slot] & ((1 << numberBits) - 1)) - 1;
+    }
 
-    private int getCapacity() { return slots.length / SLOTS_PER_KEY; }
+    private int getCapacity() {
+        return slots.length / SLOTS_PER_KEY;
+    }
 
     private void grow() {
         int expectedCapacity = Math.clamp(previousSize + previousSize / 8L, MIN_CAPACITY, MAX_INITIAL_CAPACITY);
@@ -192,7 +233,9 @@ public final class KeyTable {
         slots = scratch.getSlotArrays().takeArray(Math.multiplyExact(SLOTS_PER_KEY, capacity));
         Arrays.fill(slots, 0);
         numberBits = Integer.numberOfTrailingZeros(capacity) + 1;
-        for (int from = 0; from < size; from += Scratch.CHUNK_ROWS) { rehashKeys(from, Math.min(Scratch.CHUNK_ROWS, size - from)); }
+        for (int from = 0; from < size; from += Scratch.CHUNK_ROWS) {
+            rehashKeys(from, Math.min(Scratch.CHUNK_ROWS, size - from));
+        }
     }
 
     private void rehashKeys(int from, int count) {
@@ -200,7 +243,9 @@ public final class KeyTable {
         int[] hashes = hashKeys(copyColumns(keyWidth, from, count), count);
         for (int index = 0; index < count; index++) {
             int slot = getHomeSlot(hashes[index]);
-            while (slots[slot] != 0) { slot = (slot + 1) & (slots.length - 1); }
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
             slots[slot] = hashes[index] << numberBits | (from + index + 1);
         }
         scratch.release(mark);
@@ -209,7 +254,9 @@ public final class KeyTable {
     /** Returns the leading columns of {@code count} keys from number {@code from} on, in scratch arrays. */
     long[][] copyColumns(int columnCount, int from, int count) {
         long[][] copies = scratch.allocateColumns(columnCount);
-        for (int column = 0; column < columnCount; column++) { System.arraycopy(columns[column], from, copies[column], 0, count); }
+        for (int column = 0; column < columnCount; column++) {
+            System.arraycopy(columns[column], from, copies[column], 0, count);
+        }
         return copies;
     }
 

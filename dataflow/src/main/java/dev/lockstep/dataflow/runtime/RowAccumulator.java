@@ -1,8 +1,8 @@
 package dev.lockstep.dataflow.runtime;
 
-import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -17,24 +17,24 @@ public final class RowAccumulator {
     private static final int MAX_DEFERRED_ROWS = 1 << 17;
 
     private final int keyCount;
-private final int width;
-private final ValuePool pool;
-private final Scratch scratch;
+    private final int width;
+    private final ValuePool pool;
+    private final Scratch scratch;
 
-/** The values of a key are its measures and its weight. Keys stay in order, so the two rows of an update stay adjacent. */
-private final KeyTable table;
+    /** The values of a key are its measures and its weight. Keys stay in order, so the two rows of an update stay adjacent. */
+    private final KeyTable table;
 
-private final ChunkBuffer deferredRows;
-private final Consumer<Batch> deferredAdder = this::sumRows;
+    private final ChunkBuffer deferredRows;
+    private final Consumer<Batch> deferredAdder = this::sumRows;
 
-public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
-this.keyCount = keyCount;
-this.width = keyCount + measureCount;
-this.pool = pool;
-this.scratch = scratch;
-table = new KeyTable(keyCount, measureCount + 1, scratch);
-deferredRows = new ChunkBuffer(width, scratch);
-}
+    public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
+        this.keyCount = keyCount;
+        this.width = keyCount + measureCount;
+        this.pool = pool;
+        this.scratch = scratch;
+        table = new KeyTable(keyCount, measureCount + 1, scratch);
+        deferredRows = new ChunkBuffer(width, scratch);
+    }
 
     public boolean isEmpty() {
         return table.getSize() == 0 && deferredRows.isEmpty();
@@ -63,33 +63,39 @@ deferredRows = new ChunkBuffer(width, scratch);
     }
 
     public void drain(int maxChunkRows, Consumer<Batch> consumer) {
-        if (isEmpty()) { return; }
-deferredRows.drain(deferredAdder);
-table.releaseSlots();
-long mark = scratch.getMark();
-for (int from = 0, to; from < table.getSize(); from = to) {
-to = Math.min(table.getSize(), from + maxChunkRows);
-// A retraction that ends a full chunk moves to the next one, which may start with its insertion.
-to -= to < table.getSize() && table.getColumn(width)[to - 1] < 0 ? 1 : 0;
-long[][] columns = table.copyColumns(width + 1, from, to - from);
-Batch chunk = Sums.dropZeroRows(new Batch(Arrays.copyOf(columns, width), columns[width], to - from), keyCount, scratch);
-if (!chunk.isEmpty()) { consumer.accept(chunk); }
-scratch.release(mark);
-}
-table.clear();
-}
-
-private void sumRows(Batch rows) {
-int count = rows.getRowCount();
-if (count == 0) { return; }
-long mark = scratch.getMark();
-int[] groups = scratch.allocateIndexes();
-table.numberKeys(rows, groups);
-for (int column = keyCount; column < width; column++) {
-Sums.addMeasures(rows.getColumn(column), groups, count, table.getColumn(column), pool);
-}
-Sums.addWeights(rows.getWeights(), groups, count, table.getColumn(width));
-scratch.release(mark);
-}
-
+        if (isEmpty()) {
+            return;
+        }
+        deferredRows.drain(deferredAdder);
+        table.releaseSlots();
+        long mark = scratch.getMark();
+        for (int from = 0, to; from < table.getSize(); from = to) {
+            to = Math.min(table.getSize(), from + maxChunkRows);
+            // A retraction that ends a full chunk moves to the next one, which may start with its insertion.
+            to -= to < table.getSize() && table.getColumn(width)[to - 1] < 0 ? 1 : 0;
+            long[][] columns = table.copyColumns(width + 1, from, to - from);
+            Batch chunk = Sums.dropZeroRows(
+                    new Batch(Arrays.copyOf(columns, width), columns[width], to - from), keyCount, scratch);
+            if (!chunk.isEmpty()) {
+                consumer.accept(chunk);
+            }
+            scratch.release(mark);
+        }
+        table.clear();
     }
+
+    private void sumRows(Batch rows) {
+        int count = rows.getRowCount();
+        if (count == 0) {
+            return;
+        }
+        long mark = scratch.getMark();
+        int[] groups = scratch.allocateIndexes();
+        table.numberKeys(rows, groups);
+        for (int column = keyCount; column < width; column++) {
+            Sums.addMeasures(rows.getColumn(column), groups, count, table.getColumn(column), pool);
+        }
+        Sums.addWeights(rows.getWeights(), groups, count, table.getColumn(width));
+        scratch.release(mark);
+    }
+}

@@ -1,10 +1,9 @@
 package dev.lockstep.dataflow.runtime;
 
-import dev.lockstep.state.memory.Prefetcher;
 import dev.lockstep.core.Batch;
+import dev.lockstep.state.memory.Prefetcher;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 
 /**
  * A stack of chunk-sized arrays. Chunks are pushed through the dataflow depth first, so an operator needs its output
@@ -19,7 +18,7 @@ public final class Scratch {
     private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private final Prefetcher prefetcher = new Prefetcher();
-private long[][] columns = new long[0][];
+    private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
     private int columnCount;
     private int indexCount;
@@ -43,13 +42,13 @@ private long[][] columns = new long[0][];
     }
 
     /** Returns a column whose first {@code count} words are 0. */
-public long[] allocateZeros(int count) {
-long[] words = allocateColumn();
-Arrays.fill(words, 0, count, 0);
-return words;
-}
+    public long[] allocateZeros(int count) {
+        long[] words = allocateColumn();
+        Arrays.fill(words, 0, count, 0);
+        return words;
+    }
 
-public long[][] allocateColumns(int count) {
+    public long[][] allocateColumns(int count) {
         long[][] allocated = new long[count][];
         for (int index = 0; index < count; index++) {
             allocated[index] = allocateColumn();
@@ -67,9 +66,11 @@ public long[][] allocateColumns(int count) {
         return wordArrays.getPeakElementCount() * Long.BYTES + slotArrays.getPeakElementCount() * Integer.BYTES;
     }
 
-    Prefetcher getPrefetcher() { return prefetcher; }
+    Prefetcher getPrefetcher() {
+        return prefetcher;
+    }
 
-ArrayPool<long[]> getWordArrays() {
+    ArrayPool<long[]> getWordArrays() {
         return wordArrays;
     }
 
@@ -99,17 +100,20 @@ ArrayPool<long[]> getWordArrays() {
     }
 
     /** Returns the rows whose element of {@code conditions} is not 0. */
-public Batch selectNonzeroRows(Batch rows, long[] conditions) {
-int[] selection = allocateIndexes();
-int count = 0;
-for (int row = 0; row < rows.getRowCount(); row++) {
-selection[count] = row;
-count += (int) ((conditions[row] | -conditions[row]) >>> (Long.SIZE - 1));
-}
-return selectRows(rows, selection, count);
-}
+    public Batch selectNonzeroRows(Batch rows, long[] conditions) {
+        if (!Sums.containsZero(conditions, rows.getRowCount())) {
+            return rows;
+        }
+        int[] selection = allocateIndexes();
+        int count = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            selection[count] = row;
+            count += (int) ((conditions[row] | -conditions[row]) >>> (Long.SIZE - 1));
+        }
+        return selectRows(rows, selection, count);
+    }
 
-/** Returns a copy of the rows at the {@code count} indexes that start at {@code indexes[from]}. */
+    /** Returns a copy of the rows at the {@code count} indexes that start at {@code indexes[from]}. */
     public Batch gatherRows(Batch rows, int[] indexes, int from, int count) {
         long[][] gathered = new long[rows.getColumnCount()][];
         for (int column = 0; column < gathered.length; column++) {
@@ -124,21 +128,6 @@ return selectRows(rows, selection, count);
             gathered[index] = words[indexes[from + index]];
         }
         return gathered;
-    }
-
-    /** Passes the rows of a chunk that have each key below {@code keyCount} to {@code consumer}, in their order. */
-    public void forEachRun(Batch rows, int[] keys, int keyCount, ObjIntConsumer<Batch> consumer) {
-        int[] ends = new int[keyCount + 1];
-        int[] sortedRows = allocateIndexes();
-        CountingSort.sortIndexes(keys, rows.getRowCount(), ends, sortedRows);
-        long mark = getMark();
-        for (int key = 0, from = 0; key < keyCount; from = ends[key++]) {
-            int count = ends[key] - from;
-            if (count > 0) {
-                consumer.accept(count == rows.getRowCount() ? rows : gatherRows(rows, sortedRows, from, count), key);
-                release(mark);
-            }
-        }
     }
 
     /** Passes a batch of any size to {@code consumer} in chunks. */

@@ -1,10 +1,11 @@
 package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
-import java.util.Arrays;
-import dev.lockstep.expression.value.Measures;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.value.Measures;
+import java.util.Arrays;
+
 /**
  * Exact arithmetic on columns of measures and of weights. Each operation first computes with plain longs in a loop without
  * branches, and repeats the work exactly if an operand was a handle or large enough to overflow.
@@ -26,21 +27,27 @@ public final class Sums {
     /** Returns whether one of the first {@code count} words is 0. */
     public static boolean containsZero(long[] words, int count) {
         long signs = 0;
-        for (int row = 0; row < count; row++) { signs |= (words[row] - 1) & ~words[row]; }
+        for (int row = 0; row < count; row++) {
+            signs |= (words[row] - 1) & ~words[row];
+        }
         return signs < 0;
     }
 
     /** Adds each row's measure to the element of {@code sums} that {@code groups} names. */
     public static void addMeasures(long[] measures, int[] groups, int count, long[] sums, ValuePool pool) {
         if (!tryAddSmall(measures, groups, count, sums)) {
-            for (int row = 0; row < count; row++) { sums[groups[row]] = Measures.add(sums[groups[row]], measures[row], pool); }
+            for (int row = 0; row < count; row++) {
+                sums[groups[row]] = Measures.add(sums[groups[row]], measures[row], pool);
+            }
         }
     }
 
     /** Adds each row's weight to the element of {@code sums} that {@code groups} names. */
     public static void addWeights(long[] weights, int[] groups, int count, long[] sums) {
         if (!tryAddSmall(weights, groups, count, sums)) {
-            for (int row = 0; row < count; row++) { sums[groups[row]] = Math.addExact(sums[groups[row]], weights[row]); }
+            for (int row = 0; row < count; row++) {
+                sums[groups[row]] = Math.addExact(sums[groups[row]], weights[row]);
+            }
         }
     }
 
@@ -51,15 +58,21 @@ public final class Sums {
             bits |= (left[row] + SMALL_BIAS) | (right[row] + SMALL_BIAS);
             sums[row] = left[row] + right[row];
         }
-        for (int row = 0; !isSmall(bits) && row < count; row++) { sums[row] = Measures.add(left[row], right[row], pool); }
+        for (int row = 0; !isSmall(bits) && row < count; row++) {
+            sums[row] = Measures.add(left[row], right[row], pool);
+        }
     }
 
     /** Sets {@code sums[i]} to the sum of the measures {@code 2i} and {@code 2i + 1}. */
     public static void addPairs(long[] measures, int pairCount, long[] sums, ValuePool pool) {
         if (areSmall(measures, 2 * pairCount)) {
-            for (int pair = 0; pair < pairCount; pair++) { sums[pair] = measures[2 * pair] + measures[2 * pair + 1]; }
+            for (int pair = 0; pair < pairCount; pair++) {
+                sums[pair] = measures[2 * pair] + measures[2 * pair + 1];
+            }
         } else {
-            for (int pair = 0; pair < pairCount; pair++) { sums[pair] = Measures.add(measures[2 * pair], measures[2 * pair + 1], pool); }
+            for (int pair = 0; pair < pairCount; pair++) {
+                sums[pair] = Measures.add(measures[2 * pair], measures[2 * pair + 1], pool);
+            }
         }
     }
 
@@ -77,27 +90,37 @@ public final class Sums {
     /** Returns a chunk without the rows whose weight and columns from {@code keyCount} on are all 0. */
     public static Batch dropZeroRows(Batch rows, int keyCount, Scratch scratch) {
         int rowCount = rows.getRowCount();
-        if (!containsZero(rows.getWeights(), rowCount)) { return rows; }
+        if (!containsZero(rows.getWeights(), rowCount)) {
+            return rows;
+        }
         long[] bits = scratch.allocateColumn();
         System.arraycopy(rows.getWeights(), 0, bits, 0, rowCount);
         for (int column = keyCount; column < rows.getColumnCount(); column++) {
             long[] measures = rows.getColumn(column);
-            for (int row = 0; row < rowCount; row++) { bits[row] |= measures[row]; }
+            for (int row = 0; row < rowCount; row++) {
+                bits[row] |= measures[row];
+            }
         }
-        return containsZero(bits, rowCount) ? scratch.selectNonzeroRows(rows, bits) : rows;
+        return scratch.selectNonzeroRows(rows, bits);
     }
 
     /** Returns false, with {@code sums} unchanged, unless all terms and partial sums are small. */
     private static boolean tryAddSmall(long[] terms, int[] groups, int count, long[] sums) {
-        if (areZero(terms, count)) { return true; }
-        if (!areSmall(terms, count)) { return false; }
+        if (areZero(terms, count)) {
+            return true;
+        }
+        if (!areSmall(terms, count)) {
+            return false;
+        }
         long bits = 0;
         for (int row = 0; row < count; row++) {
             long sum = sums[groups[row]];
             bits |= sum + SMALL_BIAS;
             sums[groups[row]] = sum + terms[row];
         }
-        for (int row = 0; !isSmall(bits) && row < count; row++) { sums[groups[row]] -= terms[row]; }
+        for (int row = 0; !isSmall(bits) && row < count; row++) {
+            sums[groups[row]] -= terms[row];
+        }
         return isSmall(bits);
     }
 
@@ -113,9 +136,13 @@ public final class Sums {
 
     private static boolean areSmall(long[] words, int count) {
         long bits = 0;
-        for (int row = 0; row < count; row++) { bits |= (words[row] + SMALL_BIAS) >>> SMALL_BITS; }
+        for (int row = 0; row < count; row++) {
+            bits |= (words[row] + SMALL_BIAS) >>> SMALL_BITS;
+        }
         return bits == 0;
     }
 
-    private static boolean isSmall(long biasedBits) { return biasedBits >>> SMALL_BITS == 0; }
+    private static boolean isSmall(long biasedBits) {
+        return biasedBits >>> SMALL_BITS == 0;
+    }
 }

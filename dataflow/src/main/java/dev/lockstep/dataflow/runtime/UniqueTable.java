@@ -4,6 +4,8 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.memory.Memory;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -44,7 +46,40 @@ public final class UniqueTable {
     /** Applies a chunk of a consolidated delta, in which a key's new row may precede the retraction of its old row. */
     public void addRows(Batch delta) {
         long mark = scratch.getMark();
-        Batch changes = dropOverwrittenRows(Batches.projectColumns(delta, storedColumns));
+        Batch changes = Batches.projectColumns(delta, storedColumns);
+        if (Updates.areUpdates(changes, keyColumns.length)) {
+            applyUpdates(changes);
+        } else {
+            applyChanges(dropOverwrittenRows(changes));
+        }
+        scratch.release(mark);
+    }
+
+    /** Writes only the columns that change. In a consolidated delta, an update's old row is the stored one. */
+    private void applyUpdates(Batch updates) {
+        int count = updates.getRowCount() / 2;
+        long[][] keys = new long[keyColumns.length][];
+        Arrays.setAll(keys, column -> Updates.selectNewWords(updates.getColumn(column), count, scratch));
+        int[] rows = scratch.allocateIndexes();
+        long[] addresses = scratch.allocateColumn();
+        long[] oldWords = scratch.allocateColumn();
+        table.findOrInsertAll(keys, count, rows);
+        table.getAddresses(rows, count, addresses);
+        for (int column = keys.length; column < storedColumns.length; column++) {
+            if (!Updates.isUnchanged(updates.getColumn(column), count)) {
+                Memory.gatherWords(addresses, count, column, oldWords, 0);
+                table.setAll(
+                        rows,
+                        addresses,
+                        count,
+                        column,
+                        oldWords,
+                        Updates.selectNewWords(updates.getColumn(column), count, scratch));
+            }
+        }
+    }
+
+    private void applyChanges(Batch changes) {
         int count = changes.getRowCount();
         long[][] columns = changes.getColumns();
         long[] weights = changes.getWeights();
@@ -65,7 +100,6 @@ public final class UniqueTable {
             }
         }
         table.removeAll(rows, removedCount);
-        scratch.release(mark);
     }
 
     /** Drops each retraction that is directly followed by the new row of its key. */

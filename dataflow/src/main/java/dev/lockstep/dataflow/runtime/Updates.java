@@ -1,7 +1,7 @@
 package dev.lockstep.dataflow.runtime;
 
-import java.util.Arrays;
 import dev.lockstep.core.Batch;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** An update is a row of weight -1 followed by a row of weight 1. Operators keep such pairs adjacent where they can. */
@@ -17,39 +17,47 @@ public final class Updates {
     }
 
     /** Returns whether a chunk consists of pairs of a retraction and an insertion that agree on the leading columns. */
-public static boolean areUpdates(Batch rows, int keyCount) {
-int count = rows.getRowCount();
-if (count % 2 != 0 || !Arrays.equals(rows.getWeights(), 0, count, WEIGHTS, 0, count)) { return false; }
-for (int column = 0; column < keyCount; column++) {
-if (!isUnchanged(rows.getColumn(column), count / 2)) { return false; }
-}
-return true;
-}
+    public static boolean areUpdates(Batch rows, int keyCount) {
+        int count = rows.getRowCount();
+        if (count % 2 != 0 || !Arrays.equals(rows.getWeights(), 0, count, WEIGHTS, 0, count)) {
+            return false;
+        }
+        for (int column = 0; column < keyCount; column++) {
+            if (!isUnchanged(rows.getColumn(column), count / 2)) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-/** Returns a scratch column with each old word followed by its new word. */
-public static long[] interleaveWords(long[] oldWords, long[] newWords, int updateCount, Scratch scratch) {
-long[] words = scratch.allocateColumn();
-for (int update = 0; update < updateCount; update++) {
-words[2 * update] = oldWords[update];
-words[2 * update + 1] = newWords[update];
-}
-return words;
-}
+    /** Returns a scratch column with each old word followed by its new word. */
+    public static long[] interleaveWords(long[] oldWords, long[] newWords, int updateCount, Scratch scratch) {
+        long[] words = scratch.allocateColumn();
+        for (int update = 0; update < updateCount; update++) {
+            words[2 * update] = oldWords[update];
+            words[2 * update + 1] = newWords[update];
+        }
+        return words;
+    }
 
-/** Returns a scratch column with the new word of each update. */
-public static long[] selectNewWords(long[] words, int updateCount, Scratch scratch) {
-long[] newWords = scratch.allocateColumn();
-for (int update = 0; update < updateCount; update++) { newWords[update] = words[2 * update + 1]; }
-return newWords;
-}
+    /** Returns a scratch column with the new word of each update. */
+    public static long[] selectNewWords(long[] words, int updateCount, Scratch scratch) {
+        long[] newWords = scratch.allocateColumn();
+        for (int update = 0; update < updateCount; update++) {
+            newWords[update] = words[2 * update + 1];
+        }
+        return newWords;
+    }
 
-private static boolean isUnchanged(long[] words, int updateCount) {
-long difference = 0;
-for (int update = 0; update < updateCount; update++) { difference |= words[2 * update] ^ words[2 * update + 1]; }
-return difference == 0;
-}
+    static boolean isUnchanged(long[] words, int updateCount) {
+        long difference = 0;
+        for (int update = 0; update < updateCount; update++) {
+            difference |= words[2 * update] ^ words[2 * update + 1];
+        }
+        return difference == 0;
+    }
 
-/** Returns a word per row that is 0 if the next row has the opposite weight and the same leading columns. */
+    /** Returns a word per row that is 0 if the next row has the opposite weight and the same leading columns. */
     public static long[] compareAdjacentRows(Batch rows, int columnCount, Scratch scratch) {
         int lastRow = Math.max(0, rows.getRowCount() - 1);
         long[] weights = rows.getWeights();
@@ -73,7 +81,7 @@ return difference == 0;
         long[] differences = compareAdjacentRows(rows, rows.getColumnCount(), scratch);
         if (!Sums.containsZero(differences, rowCount)) {
 
-    return rows;
+            return rows;
         }
         int[] selection = scratch.allocateIndexes();
         int count = 0;

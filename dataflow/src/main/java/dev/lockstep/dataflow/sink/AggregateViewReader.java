@@ -15,9 +15,11 @@ record AggregateViewReader(AggregateOperator aggregate, ViewMapper mapper, int r
         aggregate.finishSums(stored);
         mapper.mapRows(stored, new ViewMapper.Receiver() {
             @Override
-            public void acceptRows(int rowRoute, Batch rows) {
-                if (rowRoute == route) {
-                    viewRows.appendAll(rows);
+            public void acceptRows(Batch routedRows) {
+                for (int row = 0; row < routedRows.getRowCount(); row++) {
+                    if (routedRows.getWord(routedRows.getColumnCount() - 1, row) == route) {
+                        viewRows.appendRow(routedRows, row, routedRows.getWeight(row));
+                    }
                 }
             }
 

@@ -51,12 +51,16 @@ final class RouteTable {
         return columns;
     }
 
-    /** Sets each row's element of {@code routes} to its route index, or to the route count if it has none. */
-    void findRoutes(Batch rows, int[] routes) {
+    /** Returns a scratch column with each row's route index, or the route count if it has none. */
+    long[] findRoutes(Batch rows) {
         int count = rows.getRowCount();
+        if (columns.length == 0) {
+            return scratch.allocateZeros(count);
+        }
+        long[] routes = scratch.allocateColumn();
+
         long[][] words = Batches.projectColumns(rows, columns).getColumns();
-        long[] hashes = scratch.allocateColumn();
-        Arrays.fill(hashes, 0, count, 0);
+        long[] hashes = scratch.allocateZeros(count);
         for (long[] column : words) {
             for (int row = 0; row < count; row++) {
                 hashes[row] = mix(hashes[row], column[row]);
@@ -69,11 +73,12 @@ final class RouteTable {
             long[] expected = routeWords[column];
             long[] actual = words[column];
             for (int row = 0; row < count; row++) {
-                if (actual[row] != expected[routes[row]] && routes[row] != routeCount) {
+                if (actual[row] != expected[(int) routes[row]] && routes[row] != routeCount) {
                     routes[row] = slots[findSlot(hashes[row], words, row)];
                 }
             }
         }
+        return routes;
     }
 
     /** Returns whether each route column of a row is an error or has the route's value. */

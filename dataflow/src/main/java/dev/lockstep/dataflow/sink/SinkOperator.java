@@ -4,13 +4,16 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.operator.AggregateOperator;
+import dev.lockstep.dataflow.output.DeltaChecksum;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.read.ViewSource;
 import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.CountingSort;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.dataflow.runtime.Updates;
@@ -21,7 +24,6 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class SinkOperator extends StreamOperator implements ViewMapper.Receiver {
     private final Operator.Sink sink;
     private final ViewMapper mapper;
-    private final DeltaCodec codec;
+
     private final List<DeltaWriter> writers;
     private final List<ViewRows> storedViews = new ArrayList<>();
     private final int[] viewColumns;
@@ -48,9 +50,9 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     public SinkOperator(OperatorContext context, Operator.Sink sink, DeltaCodec codec, boolean storesRows) {
         super(context);
         this.sink = sink;
-        this.codec = codec;
+
         writers = sink.routes().stream()
-                .map(route -> new DeltaWriter(route.viewId()))
+                .map(route -> new DeltaWriter(route.viewId(), codec, pool))
                 .toList();
         List<Expression> columns = new ArrayList<>(sink.expressions());
         if (storesRows && !sink.readsInputState()) {
@@ -165,15 +167,12 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     }
 
     @Override
-    public void acceptRows(int route, Batch rows) {
+    public void acceptRows(Batch routedRows) {
         if (pendingRows == null) {
-            publishRows(route, Updates.dropUnchanged(rows, scratch));
-            return;
+            publishRows(Updates.dropUnchanged(routedRows, scratch));
+        } else {
+            pendingRows.addRows(routedRows);
         }
-        long[][] columns = Arrays.copyOf(rows.getColumns(), storedColumns.length + 1);
-        columns[storedColumns.length] = scratch.allocateColumn();
-        Arrays.fill(columns[storedColumns.length], 0, rows.getRowCount(), route);
-        pendingRows.addRows(new Batch(columns, rows.getWeights(), rows.getRowCount()));
     }
 
     @Override
@@ -184,27 +183,48 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     @Override
     protected void flush() {
         if (pendingRows != null && !pendingRows.isEmpty()) {
-            pendingRows.drain(this::publishPendingRows);
+            pendingRows.drain(this::publishRows);
         }
     }
 
-    private void publishPendingRows(Batch chunk) {
-        int[] routes = scratch.allocateIndexes();
-        long[] routeColumn = chunk.getColumn(storedColumns.length);
-        for (int row = 0; row < chunk.getRowCount(); row++) {
-            routes[row] = (int) routeColumn[row];
-        }
-        Batch rows = Batches.projectColumns(chunk, storedColumns);
-        scratch.forEachRun(rows, routes, writers.size(), (run, route) -> publishRows(route, run));
-    }
-
-    private void publishRows(int route, Batch rows) {
-        if (!storedViews.isEmpty()) {
-            storedViews.get(route).addRows(rows);
-        }
+    /** Stores and encodes a chunk of the consolidated delta, whose last column is the route index. */
+    private void publishRows(Batch routedRows) {
+        int[] ends = new int[writers.size()];
+        int[] sortedRows = sortByRoute(routedRows, ends);
+        Batch viewRows = Batches.projectColumns(routedRows, viewColumns);
+        long[] checksums = scratch.allocateColumn();
         if (isPublishing) {
             hasOutput = true;
-            writers.get(route).addRows(Batches.projectColumns(rows, viewColumns), codec, pool, scratch);
+            DeltaChecksum.computeByRow(viewRows, pool, checksums);
         }
+        for (int route = 0, from = 0; route < ends.length; from = ends[route++]) {
+            if (from < ends[route] && !storedViews.isEmpty()) {
+                long mark = scratch.getMark();
+                Batch storedRows = Batches.projectColumns(routedRows, storedColumns);
+                storedViews.get(route).addRows(scratch.gatherRows(storedRows, sortedRows, from, ends[route] - from));
+                scratch.release(mark);
+            }
+            if (from < ends[route] && isPublishing) {
+                writers.get(route).addRows(viewRows, checksums, sortedRows, from, ends[route]);
+            }
+        }
+    }
+
+    /** Returns the row indexes ordered by route, and sets {@code ends} to the end of each route's. */
+    private int[] sortByRoute(Batch routedRows, int[] ends) {
+        int count = routedRows.getRowCount();
+        int[] sortedRows = scratch.allocateIndexes();
+        if (ends.length == 1) {
+            Scratch.listAllRows(sortedRows, count);
+            ends[0] = count;
+            return sortedRows;
+        }
+        int[] routes = scratch.allocateIndexes();
+        long[] routeColumn = routedRows.getColumn(storedColumns.length);
+        for (int row = 0; row < count; row++) {
+            routes[row] = (int) routeColumn[row];
+        }
+        CountingSort.sortIndexes(routes, count, ends, sortedRows);
+        return sortedRows;
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.sink;
 
+import com.google.common.collect.ObjectArrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -24,7 +25,8 @@ final class ViewMapper {
 
     /** Receives the results of {@link #mapRows}. */
     interface Receiver {
-        void acceptRows(int route, Batch rows);
+        /** Receives rows of any of the views, each followed by a column with its route index. */
+        void acceptRows(Batch routedRows);
 
         void acceptError(int route, long errorWord, long weight);
     }
@@ -44,20 +46,20 @@ final class ViewMapper {
     void mapRows(Batch input, Receiver receiver) {
         Batch rows = Batches.removeErrorRows(
                 input, routeTable.getColumns(), scratch, (error, row) -> raiseRouteError(input, row, error, receiver));
-        if (routeTable.getColumns().length == 0 && predicate == null) {
-            publishRows(0, projectRows(rows), receiver);
-            return;
-        }
-        int[] routes = scratch.allocateIndexes();
-        routeTable.findRoutes(rows, routes);
+        long[] routes = routeTable.findRoutes(rows);
         if (predicate != null) {
             applyPredicate(predicate.evaluate(rows)[0], rows, routes, receiver);
         }
-        Batch projected = projectRows(rows);
-        if (Batches.containsError(projected, viewColumns)) {
-            scratch.forEachRun(projected, routes, routeCount, (run, route) -> publishRows(route, run, receiver));
-        } else {
-            scratch.forEachRun(projected, routes, routeCount, (run, route) -> receiver.acceptRows(route, run));
+        long[][] columns = ObjectArrays.concat(projection.evaluate(rows), routes);
+        Batch routed = dropUnroutedRows(new Batch(columns, rows.getWeights(), rows.getRowCount()), routes);
+        long[] keptRoutes = routed.getColumn(columns.length - 1);
+        Batch valid = Batches.removeErrorRows(
+                routed,
+                viewColumns,
+                scratch,
+                (error, row) -> receiver.acceptError((int) keptRoutes[row], error, routed.getWeight(row)));
+        if (!valid.isEmpty()) {
+            receiver.acceptRows(valid);
         }
     }
 
@@ -75,22 +77,29 @@ final class ViewMapper {
         }
     }
 
-    private void applyPredicate(long[] results, Batch rows, int[] routes, Receiver receiver) {
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            if (Words.isError(results[row]) && routes[row] < routeCount) {
-                receiver.acceptError(routes[row], results[row], rows.getWeight(row));
+    /** Removes the route of each row for which the predicate is not true. */
+    private void applyPredicate(long[] results, Batch rows, long[] routes, Receiver receiver) {
+        int count = rows.getRowCount();
+        if (Words.containsError(results, count)) {
+            for (int row = 0; row < count; row++) {
+                if (Words.isError(results[row]) && routes[row] < routeCount) {
+                    receiver.acceptError((int) routes[row], results[row], rows.getWeight(row));
+                }
             }
-            routes[row] = results[row] == Words.TRUE ? routes[row] : routeCount;
+        }
+        long noRoute = routeCount;
+        for (int row = 0; row < count; row++) {
+            long trueMask = -(results[row] & ~(results[row] >> (Long.SIZE - 1)));
+            routes[row] = noRoute ^ ((noRoute ^ routes[row]) & trueMask);
         }
     }
 
-    private Batch projectRows(Batch rows) {
-        return new Batch(projection.evaluate(rows), rows.getWeights(), rows.getRowCount());
-    }
-
-    private void publishRows(int route, Batch rows, Receiver receiver) {
-        Batch valid = Batches.removeErrorRows(
-                rows, viewColumns, scratch, (error, row) -> receiver.acceptError(route, error, rows.getWeight(row)));
-        receiver.acceptRows(route, valid);
+    private Batch dropUnroutedRows(Batch rows, long[] routes) {
+        long[] conditions = scratch.allocateColumn();
+        long noRoute = routeCount;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            conditions[row] = routes[row] ^ noRoute;
+        }
+        return scratch.selectNonzeroRows(rows, conditions);
     }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ public final class BaseTables {
     private final int shardIndex;
     private final int shardCount;
     private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
-    private final Map<Integer, TableChanges> changesByTable = new HashMap<>();
+
     private final KeylessTable missedUpdatesTable;
     private final MissedUpdates missedUpdates;
     private final ChangeRouter router;
@@ -83,7 +82,6 @@ public final class BaseTables {
         }
         for (int tableId : droppedIds) {
             Objects.requireNonNull(tables.remove(tableId)).drop();
-            changesByTable.remove(tableId);
         }
     }
 
@@ -213,8 +211,12 @@ public final class BaseTables {
         LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
     }
 
-    /** Tables do not depend on each other, so each takes all its pending changes in turn. */
+    /**
+     * Tables do not depend on each other, so they take turns, each with up to a chunk of its changes. The changes of one
+     * transaction often lead to the same rows of a join, which are then still cached.
+     */
     private void applyPending(ApplyContext context) {
+        Map<Integer, TableChanges> changesByTable = new TreeMap<>();
         TableChanges[] changesByGroup = pending.getGroups().stream()
                 .map(group ->
                         changesByTable.computeIfAbsent(group.shape().getTableId(), _ -> new TableChanges(pending)))
@@ -223,17 +225,25 @@ public final class BaseTables {
         for (int index = 0; index < pending.getChangeCount(); index++) {
             int groupIndex = pending.getGroupIndex(index);
             changesByGroup[groupIndex].add(groupIndex, nextRows[groupIndex]++);
-        }
-        tables.forEach((tableId, table) -> {
-            TableChanges changes = changesByTable.get(tableId);
-            if (changes != null && changes.getCount() > 0) {
-                table.applyChanges(changes, context);
+            if (changesByGroup[groupIndex].getCount() == TableDelta.MAX_ROW_COUNT) {
+                applyTableChanges(changesByTable, context);
             }
-        });
-        changesByTable.values().forEach(TableChanges::clear);
+        }
+        applyTableChanges(changesByTable, context);
         pending.clear();
+
         Batch missedRows = missedUpdates.getRows();
         missedUpdatesTable.appendRows(missedRows, 0, missedRows.getRowCount(), context);
         missedRows.clear();
+    }
+
+    private void applyTableChanges(Map<Integer, TableChanges> changesByTable, ApplyContext context) {
+        changesByTable.forEach((tableId, changes) -> {
+            BaseTable table = tables.get(tableId);
+            if (table != null && changes.getCount() > 0) {
+                table.applyChanges(changes, context);
+            }
+            changes.clear();
+        });
     }
 }

@@ -29,7 +29,14 @@ final class KeyedChangeApplier {
     private final long[] key;
     private final long[] ruleRow;
     private final @Nullable ColumnAdder[] adderByColumn;
+    private final int[] updatedRows = new int[BLOCK_SIZE];
+    private final int[] sourceRows = new int[BLOCK_SIZE];
     private boolean areBlockRowsStale;
+
+    /** The object that holds each chunk of the current list's changes in turn, whose groups are prepared only once. */
+    private @Nullable TableChanges preparedChanges;
+
+    private PreparedGroup[] preparedGroups = {};
 
     /** A group of changes with its columns resolved against the table. */
     private record PreparedGroup(
@@ -54,7 +61,11 @@ final class KeyedChangeApplier {
     }
 
     void applyChanges(TableChanges changes, ApplyContext context) {
-        PreparedGroup[] groups = new PreparedGroup[changes.getGroupCount()];
+        if (changes != preparedChanges) {
+            preparedChanges = changes;
+            preparedGroups = new PreparedGroup[changes.getGroupCount()];
+        }
+        PreparedGroup[] groups = preparedGroups;
         for (int from = 0; from < changes.getCount(); ) {
             int to = gatherBlock(changes, from, groups, context);
             if (to == from) {
@@ -92,18 +103,63 @@ final class KeyedChangeApplier {
     private void applyBlock(TableChanges changes, int from, int to, PreparedGroup[] groups, ApplyContext context) {
         rows.findAllForUpdate(blockKeys, to - from, blockRows);
         areBlockRowsStale = false;
-        for (int index = from; index < to; index++) {
-            PreparedGroup group = groups[changes.getGroupIndex(index)];
-            int sourceRow = changes.getRow(index);
-            if (group.kind().isInsert()) {
-                applyInsert(group, sourceRow, index - from);
-                continue;
+        for (int start = from, end; start < to; start = end) {
+            PreparedGroup group = groups[changes.getGroupIndex(start)];
+            end = changes.findRunEnd(start, to);
+            int updateCount = 0;
+            for (int index = start; index < end; index++) {
+                int sourceRow = changes.getRow(index);
+                if (group.kind().isInsert()) {
+                    applyInsert(group, sourceRow, index - from);
+                    continue;
+                }
+                int row = areBlockRowsStale ? rows.find(loadKey(index - from)) : blockRows[index - from];
+                if (row == RowTable.ABSENT) {
+                    recordMissedChange(group, sourceRow, context);
+                } else if (group.kind() == ChangeKind.UPDATE) {
+                    updatedRows[updateCount] = row;
+                    sourceRows[updateCount++] = sourceRow;
+                } else {
+                    applyToRow(group, row);
+                }
             }
-            int row = areBlockRowsStale ? rows.find(loadKey(index - from)) : blockRows[index - from];
-            if (row != RowTable.ABSENT) {
-                applyToRow(group, sourceRow, row);
-            } else if (group.kind() != ChangeKind.DELETE) {
-                context.missedUpdates().record(context.timestamp(), definition, group.group(), sourceRow);
+            if (updateCount > 0) {
+                applyUpdates(group, updateCount);
+            }
+        }
+    }
+
+    private void recordMissedChange(PreparedGroup group, int sourceRow, ApplyContext context) {
+        if (group.kind() != ChangeKind.DELETE) {
+            context.missedUpdates().record(context.timestamp(), definition, group.group(), sourceRow);
+        }
+    }
+
+    /** Applies a run of updates column by column. Each changes only its own column, so a row may repeat. */
+    private void applyUpdates(PreparedGroup group, int count) {
+        long[][] columns = group.group().words().getColumns();
+        int firstDeltaRow = writer.beginUpdates(updatedRows, count);
+        int wordIndex = key.length;
+        for (int column : group.setColumns()) {
+            long[] words = columns[wordIndex++];
+            for (int index = 0; index < count; index++) {
+                long cell = rows.get(updatedRows[index], column);
+                long word = ColumnAdder.hasOverflowed(cell) ? cell : words[sourceRows[index]];
+                writer.replaceCell(updatedRows[index], column, firstDeltaRow + 2 * index, cell, word);
+            }
+        }
+        for (int addIndex = 0; addIndex < group.addColumns().length; addIndex++) {
+            int column = group.addColumns()[addIndex];
+            ColumnAdder adder = group.adders()[addIndex];
+            long[] amounts = columns[wordIndex++];
+            for (int index = 0; index < count; index++) {
+                long cell = rows.get(updatedRows[index], column);
+                writer.replaceCell(
+                        updatedRows[index],
+                        column,
+                        firstDeltaRow + 2 * index,
+                        cell,
+                        adder.add(cell, amounts[sourceRows[index]]));
             }
         }
     }
@@ -128,23 +184,9 @@ final class KeyedChangeApplier {
         }
     }
 
-    private void applyToRow(PreparedGroup group, int sourceRow, int row) {
-        if (group.kind() == ChangeKind.UPDATE) {
-            long[][] columns = group.group().words().getColumns();
-            int wordIndex = key.length;
-            writer.beginUpdate(row);
-            for (int column : group.setColumns()) {
-                long word = columns[wordIndex++][sourceRow];
-                if (!ColumnAdder.hasOverflowed(writer.getCell(column))) {
-                    writer.setCell(row, column, word);
-                }
-            }
-            for (int index = 0; index < group.addColumns().length; index++) {
-                int column = group.addColumns()[index];
-                long amount = columns[wordIndex++][sourceRow];
-                writer.setCell(row, column, group.adders()[index].add(writer.getCell(column), amount));
-            }
-        } else if (group.kind() == ChangeKind.DELETE) {
+    private void applyToRow(PreparedGroup group, int row) {
+        if (group.kind() == ChangeKind.DELETE) {
+
             writer.deleteRow(row);
             areBlockRowsStale = true;
         } else {

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.table;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ final class KeyedRowWriter {
     private final long[][] deltaColumns;
 
     private final long[] positionKey;
+    private final long[] addresses = new long[TableDelta.MAX_ROW_COUNT / 2];
 
     KeyedRowWriter(KeyedTable table) {
         this.table = table;
@@ -58,15 +60,40 @@ final class KeyedRowWriter {
         }
     }
 
-    /** Returns a cell of the row that is being updated. */
-    long getCell(int column) {
-        return deltaColumns[column][deltaRows.getRowCount() - 1];
+    /**
+     * The batched form of {@link #beginUpdate}, for {@link #replaceCell}.
+     *
+     * @return the delta's row of the first retraction
+     */
+    int beginUpdates(int[] updatedRows, int count) {
+        int offset = deltaRows.getRowCount();
+        rows.getAddresses(updatedRows, count, addresses);
+        for (int column = 0; column < deltaColumns.length; column++) {
+            long[] words = deltaColumns[column];
+            for (int index = 0; index < count; index++) {
+                long word = Memory.getWord(addresses[index], column);
+                words[offset + 2 * index] = word;
+                words[offset + 2 * index + 1] = word;
+            }
+        }
+        System.arraycopy(
+                Updates.createBatch(deltaColumns, count).getWeights(), 0, deltaRows.getWeights(), offset, 2 * count);
+        deltaRows.setRowCount(offset + 2 * count);
+        return offset;
     }
 
-    /** Sets a cell, outside the key, of the row that is being updated. */
+    /** Sets a cell, outside the key, of the row that {@link #beginUpdate} was last called for. */
     void setCell(int row, int column, long word) {
-        if (word != getCell(column)) {
-            deltaColumns[column][deltaRows.getRowCount() - 1] = word;
+        int deltaRow = deltaRows.getRowCount() - 2;
+        replaceCell(row, column, deltaRow, deltaColumns[column][deltaRow], word);
+    }
+
+    /** Replaces a cell outside the key, and records that in the update whose retraction is {@code deltaRow}. */
+    void replaceCell(int row, int column, int deltaRow, long oldWord, long word) {
+        deltaColumns[column][deltaRow] = oldWord;
+        deltaColumns[column][deltaRow + 1] = word;
+        if (word != oldWord) {
+
             rows.set(row, column, word);
             int tableColumn = table.getTableColumn(column);
             delta.markColumnChanged(tableColumn);

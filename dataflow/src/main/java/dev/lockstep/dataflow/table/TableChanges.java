@@ -1,18 +1,20 @@
 package dev.lockstep.dataflow.table;
 
 import dev.lockstep.change.ChangeList;
-import java.util.Arrays;
 import java.util.List;
 
-/** The changes of a {@link ChangeList} that concern one table, in order, each as a group index and a row of the group. */
+/** Up to a chunk of the changes of a {@link ChangeList} that concern one table, in order, each as a group index and a row of the group. */
 final class TableChanges {
     private final List<ChangeList.Group> groups;
-    private int[] groupIndexes = new int[16];
-    private int[] rows = new int[16];
+    private final int[] groupIndexes;
+    private final int[] rows;
+
     private int count;
 
     TableChanges(ChangeList changes) {
         this.groups = changes.getGroups();
+        groupIndexes = new int[Math.min(TableDelta.MAX_ROW_COUNT, changes.getChangeCount())];
+        rows = new int[groupIndexes.length];
     }
 
     int getCount() {
@@ -46,10 +48,7 @@ final class TableChanges {
     }
 
     void add(int groupIndex, int row) {
-        if (count == rows.length) {
-            groupIndexes = Arrays.copyOf(groupIndexes, 2 * count);
-            rows = Arrays.copyOf(rows, 2 * count);
-        }
+
         groupIndexes[count] = groupIndex;
         rows[count++] = row;
     }

@@ -23,7 +23,7 @@ public final class Logic {
      * @param absorbing false for AND and true for OR
      */
     public static long foldOperand(long result, long operand, long absorbing) {
-        return operand == absorbing || (result | operand) >= 0 ? operand : propagate(result, operand);
+        return (result | operand) >= 0 || operand == absorbing ? operand : propagate(result, operand);
     }
 
     public static long not(long operand) {

@@ -1,7 +1,6 @@
 package dev.lockstep.state.index;
 
 import dev.lockstep.core.Handles;
-import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.Prefetcher;
 
 /** Working memory for batched lookups, shared by the tables of one store so that it stays cached. */
@@ -35,7 +34,4 @@ public final class ProbeBuffers {
     public void prefetch(int count, long sizeBytes) {
         prefetcher.prefetchRanges(addresses, count, sizeBytes);
     }
-
-    
-
-    }
+}
