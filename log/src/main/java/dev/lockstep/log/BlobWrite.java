@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class BlobWrite {
     private final LogPeers peers;
     private final Supplier<BlobId> idFactory;
+    private final BlobKind kind;
     private final byte[] data;
     private final long deadlineMillis;
     private final CompletableFuture<BlobId> result = new CompletableFuture<>();
@@ -34,9 +35,10 @@ final class BlobWrite {
     private @Nullable BlobId blob;
     private @Nullable EncodedRequest<Empty> request;
 
-    BlobWrite(LogPeers peers, Supplier<BlobId> idFactory, byte[] data) {
+    BlobWrite(LogPeers peers, Supplier<BlobId> idFactory, BlobKind kind, byte[] data) {
         this.peers = peers;
         this.idFactory = idFactory;
+        this.kind = kind;
         this.data = data;
         long timeoutMillis = peers.getLane() == Lane.LIVE ? 10_000 : 30_000;
         this.deadlineMillis = peers.getEnvironment().getClock().getMonotonicMillis() + timeoutMillis;
@@ -67,7 +69,7 @@ final class BlobWrite {
         if (blob == null || request == null) {
             blob = idFactory.get();
             request = peers.encodeRequest(
-                    LogProtocol.getWriteType(peers.getLane()), new WriteRequest(blob, ByteBuffer.wrap(data)));
+                    LogProtocol.getWriteType(peers.getLane()), new WriteRequest(blob, kind, ByteBuffer.wrap(data)));
         }
         List<Address> targets = peers.getCandidates(blob).stream()
                 .filter(node -> !pendingNodes.contains(node) && !holders.contains(node) && !refusals.containsKey(node))

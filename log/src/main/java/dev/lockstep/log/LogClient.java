@@ -48,15 +48,15 @@ public final class LogClient {
     }
 
     /**
-     * Stores {@code data} under a new id. A {@link Lane#LIVE} write completes once a majority of the copies is fsynced;
-     * a {@link Lane#BULK} write also waits for the other copies, unless their nodes are unresponsive. The blob is
+     * Stores {@code data} under a new id. A write of input completes once a majority of the copies is fsynced;
+     * any other also waits for the other copies, unless their nodes are unresponsive. The blob is
      * garbage collected unless it is sequenced or pinned within the retention period.
      */
-    public CompletableFuture<BlobId> write(byte[] data, Lane lane) {
+    public CompletableFuture<BlobId> write(byte[] data, BlobKind kind) {
         checkArgument(data.length <= MAX_BLOB_BYTES, "sizeBytes=%s exceeds limit=%s", data.length, MAX_BLOB_BYTES);
         Supplier<BlobId> idFactory = () ->
                 new BlobId(uptimeMillis, messenger.getEnvironment().getRandom().nextLong());
-        return new BlobWrite(getPeers(lane), idFactory, data).start();
+        return new BlobWrite(getPeers(kind.getLane()), idFactory, kind, data).start();
     }
 
     /** Reads {@code slice} from the first node that answers with verified bytes; fails after trying each node once. */

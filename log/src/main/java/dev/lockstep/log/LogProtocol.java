@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests that log nodes serve. */
 public final class LogProtocol {
     /** Stores a blob; the response follows the fsync. Idempotent. */
-    public record WriteRequest(BlobId blob, ByteBuffer data) {}
+    public record WriteRequest(BlobId blob, BlobKind kind, ByteBuffer data) {}
 
     /** The bytes of a slice, cut off at the end of the blob, or null if the node has no intact copy. */
     public record ReadResponse(@Nullable ByteBuffer data) {}

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.log.BlobKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +21,7 @@ class LogLifecycleTest {
         TestCluster cluster = new TestCluster(1, 3);
         InputEntry sequenced = cluster.createEntry("producer", 1, 1, 0);
         BlobId sequencedBlob = sequenced.chunks().getFirst().blob();
-        BlobId pinned = cluster.writeBlob(Lane.BULK);
+        BlobId pinned = cluster.writeBlob(BlobKind.CHECKPOINT);
         long timestamp = ((EntryOutcome.Accepted) cluster.submitEntry(sequenced)).timestamp();
         assertThat(updateWorkerState(cluster, 0, List.of(pinned))).isTrue();
         InputEntry abandoned = cluster.createEntry(null, 0, 1, 0);
@@ -43,7 +44,7 @@ class LogLifecycleTest {
     @Test
     void deletesAReleasedBlobBeforeTheRetentionEndsAndNeverPinsItAgain() {
         TestCluster cluster = new TestCluster(1, 3);
-        BlobId blob = cluster.writeBlob(Lane.BULK);
+        BlobId blob = cluster.writeBlob(BlobKind.CHECKPOINT);
         updateWorkerState(cluster, 0, List.of(blob));
 
         updateWorkerState(cluster, 0, List.of());
@@ -86,7 +87,7 @@ class LogLifecycleTest {
     void drainsALogNodeWhileTheRequestIsRepeated() {
         TestCluster cluster = new TestCluster(1, 4);
         List<CompletableFuture<BlobId>> writes = Stream.generate(
-                        () -> cluster.client.getLogClient().write(new byte[1], Lane.BULK))
+                        () -> cluster.client.getLogClient().write(new byte[1], BlobKind.CHECKPOINT))
                 .limit(3_000)
                 .toList();
         List<BlobId> blobs = writes.stream().map(cluster::waitFor).toList();
@@ -118,7 +119,7 @@ class LogLifecycleTest {
 
     private static List<BlobId> writePinnedBlobs(TestCluster cluster) {
         List<BlobId> blobs = IntStream.range(0, 30)
-                .mapToObj(_ -> cluster.writeBlob(Lane.BULK))
+                .mapToObj(_ -> cluster.writeBlob(BlobKind.CHECKPOINT))
                 .toList();
         assertThat(updateWorkerState(cluster, 0, blobs)).isTrue();
         return blobs;

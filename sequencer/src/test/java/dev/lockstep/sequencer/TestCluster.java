@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.log.BlobKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -99,8 +100,8 @@ final class TestCluster {
         return sequencerMachines.stream().filter(machine -> machine != leader).toList();
     }
 
-    BlobId writeBlob(Lane lane) {
-        return waitFor(client.getLogClient().write(new byte[100], lane));
+    BlobId writeBlob(BlobKind kind) {
+        return waitFor(client.getLogClient().write(new byte[100], kind));
     }
 
     InputEntry createEntry(@Nullable String producer, long firstSequence, int transactionCount, int skipCount) {
@@ -109,7 +110,7 @@ final class TestCluster {
                 firstSequence,
                 transactionCount,
                 skipCount,
-                List.of(new BlobSlice(writeBlob(Lane.LIVE), 0, 100)));
+                List.of(new BlobSlice(writeBlob(BlobKind.INPUT), 0, 100)));
     }
 
     EntryOutcome submitEntry(InputEntry entry) {

@@ -20,7 +20,7 @@ public interface Disk {
 
     /**
      * Writes {@code pieces} at {@code offset}, the end of the file's data, creating the file if it is absent. The file
-     * may end with zeros after them, which the next append overwrites. Appending to one file per lane is fastest.
+     * may end with zeros after them, which the next append overwrites.
      */
     CompletableFuture<Void> append(String name, long offset, List<ByteBuffer> pieces, Lane lane);
 

@@ -1,5 +1,6 @@
 package dev.lockstep.worker;
 
+import dev.lockstep.log.BlobKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -277,7 +278,7 @@ final class BankClient {
     private void submitSegment(byte[] bytes, LongConsumer receiver) {
         CompletableFuture<List<EntryOutcome>> outcomes = sequencers
                 .getLogClient()
-                .write(bytes, Lane.LIVE)
+                .write(bytes, BlobKind.INPUT)
                 .thenCompose(blob -> sequencers.submit(
                         List.of(new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(blob, 0, bytes.length)))),
                         catalog.getVersion()));

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import dev.lockstep.log.BlobKind;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Bytes;
@@ -119,7 +120,7 @@ final class BlobWriter {
 
     private void writeBlob(byte[] blob, List<Item> items, Runnable slotRelease) {
         long startNanos = environment.getClock().getNanos();
-        CompletableFuture<BlobId> written = log.write(blob, Lane.LIVE).whenComplete((_, _) -> {
+        CompletableFuture<BlobId> written = log.write(blob, BlobKind.INPUT).whenComplete((_, _) -> {
             writeTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
             unwrittenBytes -= blob.length;
             slotRelease.run();

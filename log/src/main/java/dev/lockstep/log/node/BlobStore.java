@@ -1,5 +1,9 @@
 package dev.lockstep.log.node;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.LongSupplier;
+import java.util.EnumMap;
+import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.log.BlobId;
@@ -47,8 +51,7 @@ final class BlobStore {
     private final Map<BlobId, Segment> segmentsByBlob = new HashMap<>();
     private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new HashMap<>();
     private final Set<Segment> segments = new LinkedHashSet<>();
-    private final SegmentWriter liveWriter;
-    private final SegmentWriter bulkWriter;
+    private final Map<BlobKind, SegmentWriter> writers = new EnumMap<>(BlobKind.class);
     private GarbageFence fence = GarbageFence.NONE;
     private long lastSegmentNumber;
     private long liveReservedBytes = MIN_LIVE_RESERVED_BYTES;
@@ -57,10 +60,10 @@ final class BlobStore {
     BlobStore(Environment environment, Consumer<BlobId> onDamage) {
         this.environment = environment;
         this.onDamage = onDamage;
-        this.liveWriter =
-                new SegmentWriter(environment, Lane.LIVE, () -> createSegment(Lane.LIVE), () -> liveReservedBytes);
-        this.bulkWriter =
-                new SegmentWriter(environment, Lane.BULK, () -> createSegment(Lane.BULK), () -> BULK_RESERVED_BYTES);
+        for (BlobKind kind : BlobKind.values()) {
+            LongSupplier reserve = () -> kind == BlobKind.INPUT ? liveReservedBytes : BULK_RESERVED_BYTES;
+            writers.put(kind, new SegmentWriter(environment, kind, () -> createSegment(kind), reserve));
+        }
     }
 
     /** Must complete before blobs are written. */
@@ -102,13 +105,13 @@ final class BlobStore {
     }
 
     /** Completes once {@code blob} is durable. Idempotent. */
-    CompletableFuture<Void> writeBlob(BlobId blob, ByteBuffer data, Lane lane) {
+    CompletableFuture<Void> writeBlob(BlobId blob, BlobKind kind, ByteBuffer data) {
         if (containsBlob(blob)) {
             return completedFuture(null);
         }
         CompletableFuture<Void> write = pendingWrites.get(blob);
         if (write == null) {
-            write = (lane == Lane.LIVE ? liveWriter : bulkWriter).appendBlob(blob, data, this::indexBlob);
+            write = getWriter(kind).appendBlob(blob, data, this::indexBlob);
             pendingWrites.put(blob, write);
             environment.whenComplete(write, _ -> pendingWrites.remove(blob), _ -> pendingWrites.remove(blob));
         }
@@ -165,8 +168,7 @@ final class BlobStore {
                 segment.getBlobs().stream().filter(fence::isGarbage).forEach(this::removeBlob);
             }
         }
-        liveWriter.sealSparseSegment();
-        bulkWriter.sealSparseSegment();
+        writers.values().forEach(SegmentWriter::sealSparseSegment);
         segments.stream()
                 .filter(segment -> segment.isSealed() && segment.isEmpty())
                 .toList()
@@ -182,20 +184,24 @@ final class BlobStore {
                 .toList();
     }
 
-    /** Copies {@code blob} into the current bulk segment. */
+    /** Copies {@code blob} into the current segment of copies. */
     CompletableFuture<Void> moveBlob(BlobId blob) {
         return readBlob(blob)
                 .thenCompose(data -> data.isEmpty()
                         ? completedFuture(null)
-                        : bulkWriter.appendBlob(blob, data.get(), (segment, location) -> {
+                        : getWriter(BlobKind.COPY).appendBlob(blob, data.get(), (segment, location) -> {
                             if (containsBlob(blob)) {
                                 indexBlob(segment, location);
                             }
                         }));
     }
 
-    private Segment createSegment(Lane lane) {
-        Segment segment = new Segment(lane, ++lastSegmentNumber, 0);
+    private SegmentWriter getWriter(BlobKind kind) {
+        return requireNonNull(writers.get(kind));
+    }
+
+    private Segment createSegment(BlobKind kind) {
+        Segment segment = new Segment(kind, ++lastSegmentNumber, 0);
         segments.add(segment);
         return segment;
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.log.node;
 
+import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -62,7 +63,7 @@ public final class LogNode {
         this.loaded = store.loadSegments();
         for (Lane lane : Lane.values()) {
             ReadThrottle throttle = new ReadThrottle(environment, lane);
-            serve(LogProtocol.getWriteType(lane), (_, request) -> writeBlob(request, lane));
+            serve(LogProtocol.getWriteType(lane), (_, request) -> writeBlob(request));
             serve(
                     LogProtocol.getReadType(lane),
                     (source, slice) ->
@@ -108,15 +109,15 @@ public final class LogNode {
         messenger.register(type, (source, request) -> loaded.thenCompose(_ -> handler.apply(source, request)));
     }
 
-    private CompletableFuture<Empty> writeBlob(WriteRequest request, Lane lane) {
+    private CompletableFuture<Empty> writeBlob(WriteRequest request) {
         if (isDraining()) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE, "log node address=%s is draining", messenger.getLocalAddress());
         }
-        if (lane == Lane.LIVE) {
+        if (request.kind() == BlobKind.INPUT) {
             recentBlobs.addBlob(request.blob(), request.data());
         }
-        return store.writeBlob(request.blob(), request.data(), lane).thenApply(_ -> {
+        return store.writeBlob(request.blob(), request.kind(), request.data()).thenApply(_ -> {
             newBlobs.add(request.blob());
             return new Empty();
         });
@@ -178,7 +179,7 @@ public final class LogNode {
             return completedFuture(null);
         }
         return client.read(blob, Lane.BULK)
-                .thenCompose(data -> writeBlob(new WriteRequest(blob, ByteBuffer.wrap(data)), Lane.BULK))
+                .thenCompose(data -> writeBlob(new WriteRequest(blob, BlobKind.COPY, ByteBuffer.wrap(data))))
                 .thenAccept(_ -> damagedBlobs.remove(blob));
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.log.node;
 
+import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.log.BlobId;
@@ -152,7 +153,7 @@ final class Repairer {
                             : messenger.call(
                                     owner,
                                     LogProtocol.getWriteType(Lane.BULK),
-                                    new WriteRequest(blob, data.get()),
+                                    new WriteRequest(blob, BlobKind.COPY, data.get()),
                                     TIMEOUT)));
         }
         return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))

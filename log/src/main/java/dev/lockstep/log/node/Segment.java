@@ -1,5 +1,8 @@
 package dev.lockstep.log.node;
 
+import static com.google.common.base.Preconditions.checkState;
+import com.google.common.base.Enums;
+import dev.lockstep.log.BlobKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.log.BlobId;
@@ -15,12 +18,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
-/** One append-only file of blobs. Each lane has its own segments, so that bulk fsyncs do not delay live ones. */
+/** One append-only file of blobs. They all have the same {@link BlobKind}. */
 final class Segment {
     static final String NAME_PREFIX = "blobs-";
     static final String INDEX_SUFFIX = ".index";
 
-    private final Lane lane;
+    private final BlobKind kind;
     private final long number;
     private final Map<BlobId, Location> liveBlobs = new LinkedHashMap<>();
     private long sizeBytes;
@@ -29,32 +32,33 @@ final class Segment {
     private long newestBlobMillis = Long.MIN_VALUE;
     private boolean isSealed;
 
-    Segment(Lane lane, long number, long sizeBytes) {
-        this.lane = lane;
+    Segment(BlobKind kind, long number, long sizeBytes) {
+        this.kind = kind;
         this.number = number;
         this.sizeBytes = sizeBytes;
     }
 
     /** Returns the segment that {@code file} holds, or nothing if it is another kind of file. */
     static Optional<Segment> parseFile(Disk.FileStatus file) {
-        if (!file.name().matches(NAME_PREFIX + "(live|bulk)-[0-9]+")) {
+        if (!file.name().matches(NAME_PREFIX + "[a-z]+-[0-9]+")) {
             return Optional.empty();
         }
         String[] parts = file.name().split("-");
-        Lane lane = Lane.valueOf(parts[1].toUpperCase(Locale.ROOT));
-        return Optional.of(new Segment(lane, Long.parseLong(parts[2]), file.sizeBytes()));
+        BlobKind kind = Enums.getIfPresent(BlobKind.class, parts[1].toUpperCase(Locale.ROOT)).orNull();
+        checkState(kind != null, "file=%s has a format that is not supported", file.name());
+        return Optional.of(new Segment(kind, Long.parseLong(parts[2]), file.sizeBytes()));
     }
 
     String getName() {
-        return NAME_PREFIX + lane.name().toLowerCase(Locale.ROOT) + "-" + number;
+        return NAME_PREFIX + kind.name().toLowerCase(Locale.ROOT) + "-" + number;
     }
 
     String getIndexName() {
         return getName() + INDEX_SUFFIX;
     }
 
-    Lane getLane() {
-        return lane;
+    BlobKind getKind() {
+        return kind;
     }
 
     long getNumber() {
@@ -103,9 +107,9 @@ final class Segment {
         return oldestBlobMillis < uptimeMillis;
     }
 
-    /** Input expires in order, so a live segment that the fence is still crossing will empty by itself. */
+    /** If its blobs expire in order, a segment that the fence is still crossing will empty by itself. */
     boolean isWorthCompacting(GarbageFence fence) {
-        return isSealed && isMostlyGarbage() && (lane == Lane.BULK || newestBlobMillis < fence.uptimeMillis());
+        return isSealed && isMostlyGarbage() && (!kind.isExpiringInOrder() || newestBlobMillis < fence.uptimeMillis());
     }
 
     boolean isSealed() {

@@ -27,7 +27,7 @@ final class SegmentLoader {
         this.onSegment = onSegment;
     }
 
-    /** Reports bulk segments last and each lane's in order, so that a repaired copy follows the damaged one. */
+    /** Reports the segments of copies last and each kind's in order, so that a repaired copy follows the damaged one. */
     static CompletableFuture<Void> loadSegments(
             Environment environment, BiConsumer<Segment, List<Location>> onSegment) {
         return environment
@@ -40,7 +40,7 @@ final class SegmentLoader {
         files.forEach(file -> fileSizes.put(file.name(), file.sizeBytes()));
         List<Segment> segments = files.stream()
                 .flatMap(file -> Segment.parseFile(file).stream())
-                .sorted(Comparator.comparing(Segment::getLane).thenComparingLong(Segment::getNumber))
+                .sorted(Comparator.comparing(Segment::getKind).thenComparingLong(Segment::getNumber))
                 .toList();
         CompletableFuture<Void> loaded = completedFuture(null);
         for (Segment segment : segments) {
@@ -66,7 +66,7 @@ final class SegmentLoader {
 
     /** Syncs first: after a crash of the process alone, a blob may be readable although it is not durable. */
     private CompletableFuture<Void> scanSegment(Segment segment) {
-        return disk.sync(segment.getName(), segment.getLane())
+        return disk.sync(segment.getName(), Lane.BULK)
                 .thenCompose(_ -> readFile(segment.getName()))
                 .thenAccept(file -> {
                     onSegment.accept(segment, BlobFormat.scanSegment(file));

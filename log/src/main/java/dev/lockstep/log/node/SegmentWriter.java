@@ -1,5 +1,6 @@
 package dev.lockstep.log.node;
 
+import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -21,7 +22,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Appends one lane's blobs with group commit: those that arrive during an fsync share the next one. */
+/** Appends the blobs of one kind with group commit: those that arrive during an fsync share the next one. */
 final class SegmentWriter {
     private static final long MAX_SEGMENT_BYTES = 64 << 20;
     private static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -39,13 +40,13 @@ final class SegmentWriter {
     private boolean isSyncing;
 
     /** Blobs are refused when they would leave fewer bytes than {@code reserve} free on the disk. */
-    SegmentWriter(Environment environment, Lane lane, Supplier<Segment> segmentFactory, LongSupplier reserve) {
+    SegmentWriter(Environment environment, BlobKind kind, Supplier<Segment> segmentFactory, LongSupplier reserve) {
         this.environment = environment;
         this.segmentFactory = segmentFactory;
         this.reserve = reserve;
         this.syncTimer = environment
                 .getMetrics()
-                .timer("lockstep.log.sync", "lane", lane.name().toLowerCase(Locale.ROOT));
+                .timer("lockstep.log.sync", "kind", kind.name().toLowerCase(Locale.ROOT));
     }
 
     /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
@@ -101,11 +102,12 @@ final class SegmentWriter {
         List<ByteBuffer> records = new ArrayList<>();
         group.forEach(append -> BlobFormat.addRecord(append.blob(), append.data(), records));
         long startNanos = environment.getClock().getNanos();
+        Lane lane = target.getKind().getLane();
         Disk disk = environment.getDisk();
         environment.whenComplete(
                 CompletableFuture.allOf(
-                        disk.append(target.getName(), groupOffset, records, target.getLane()),
-                        disk.sync(target.getName(), target.getLane())),
+                        disk.append(target.getName(), groupOffset, records, lane),
+                        disk.sync(target.getName(), lane)),
                 _ -> {
                     syncTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
                     finishGroup(target, group, locations);

@@ -1,5 +1,7 @@
 package dev.lockstep.log.node;
 
+import java.util.LinkedHashSet;
+import dev.lockstep.log.BlobKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,12 +59,13 @@ class LogNodeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Lane.class)
-    void readsEverySliceAfterAllNodesLosePower(Lane lane) {
+    @EnumSource(BlobKind.class)
+    void readsEverySliceAfterAllNodesLosePower(BlobKind kind) {
+Lane lane = kind.getLane();
         Map<BlobId, byte[]> blobs = new LinkedHashMap<>();
         for (int sizeBytes : new int[] {0, 1, 32_767, 32_768, 32_769, 200_000}) {
             byte[] data = createData(sizeBytes);
-            blobs.put(waitFor(client.write(data, lane)), data);
+            blobs.put(waitFor(client.write(data, kind)), data);
         }
 
         for (int restart = 0; restart < 2; restart++) {
@@ -83,7 +86,7 @@ class LogNodeTest {
         Map<BlobId, byte[]> blobs = new LinkedHashMap<>();
         for (int index = 0; index < 24; index++) {
             byte[] data = createData(random.nextInt(4 << 20));
-            blobs.put(waitFor(client.write(data, Lane.LIVE)), data);
+            blobs.put(waitFor(client.write(data, BlobKind.INPUT)), data);
         }
 
         blobs.forEach((blob, data) -> assertThat(Arrays.mismatch(waitFor(client.read(blob, Lane.LIVE)), data))
@@ -97,7 +100,7 @@ class LogNodeTest {
 
         for (int index = 0; index < 50; index++) {
             byte[] data = createData(1_000);
-            assertThat(waitFor(client.read(waitFor(client.write(data, Lane.LIVE)), Lane.LIVE)))
+            assertThat(waitFor(client.read(waitFor(client.write(data, BlobKind.INPUT)), Lane.LIVE)))
                     .isEqualTo(data);
         }
 
@@ -109,7 +112,7 @@ class LogNodeTest {
         machines.get(0).kill();
         machines.get(1).kill();
 
-        assertThatThrownBy(() -> waitFor(client.write(new byte[1], Lane.LIVE)))
+        assertThatThrownBy(() -> waitFor(client.write(new byte[1], BlobKind.INPUT)))
                 .hasMessageContaining("too few log nodes");
     }
 
@@ -117,10 +120,10 @@ class LogNodeTest {
     void refusesInputButAcceptsCheckpointsOnNearlyFullDisks() {
         machines.forEach(machine -> machine.getDisk().setCapacityBytes(100 << 20));
 
-        assertThatThrownBy(() -> waitFor(client.write(new byte[1], Lane.LIVE)))
+        assertThatThrownBy(() -> waitFor(client.write(new byte[1], BlobKind.INPUT)))
                 .cause()
                 .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
-        assertThat(waitFor(client.read(waitFor(client.write(new byte[] {7}, Lane.BULK)), Lane.BULK)))
+        assertThat(waitFor(client.read(waitFor(client.write(new byte[] {7}, BlobKind.CHECKPOINT)), Lane.BULK)))
                 .containsExactly(7);
     }
 
@@ -156,7 +159,7 @@ class LogNodeTest {
     @Test
     void scrubsAndRepairsACorruptCopy() {
         byte[] data = createData(100_000);
-        BlobId blob = waitFor(client.write(data, Lane.BULK));
+        BlobId blob = waitFor(client.write(data, BlobKind.CHECKPOINT));
         machines.getFirst().getDisk().corruptRandomFile();
 
         simulation.runUntil(() -> !nodes[0].containsBlob(blob), TIMEOUT);
@@ -181,9 +184,22 @@ class LogNodeTest {
         assertThat(waitFor(client.read(pinned, Lane.BULK))).hasSize(10_000);
     }
 
+    @Test
+    void deletesAReleasedCheckpointWithoutCopyingTheHistory() {
+        Set<BlobId> parts = new LinkedHashSet<>();
+        for (int index = 0; index < 10; index++) {
+            parts.addAll(writeBlobs(1, 10_000));
+            waitFor(client.write(createData(1_000), BlobKind.HISTORY));
+        }
+
+        nodes[0].collectGarbage(new GarbageFence(0, Set.of(), parts));
+
+        assertThat(nodes[0].getStoredBytes()).isEqualTo(10L * BlobFormat.getRecordBytes(1_000));
+    }
+
     private List<BlobId> writeBlobs(int count, int sizeBytes) {
         return IntStream.range(0, count)
-                .mapToObj(_ -> waitFor(client.write(createData(sizeBytes), Lane.BULK)))
+                .mapToObj(_ -> waitFor(client.write(createData(sizeBytes), BlobKind.CHECKPOINT)))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.inputlog;
 
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
@@ -41,7 +42,7 @@ final class LogCheckpointer {
         CompletableFuture<Boolean> update = sequencer
                 .getClient()
                 .getLogClient()
-                .write(data, Lane.BULK)
+                .write(data, BlobKind.CHECKPOINT)
                 .thenCompose(blob -> {
                     oracle.observeWrite(blob, data);
                     WorkerState current = sequencer.getWorkerState();

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.inputlog;
 
+import dev.lockstep.log.BlobKind;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -81,7 +82,7 @@ final class LogProducer {
     private CompletableFuture<Void> writeInput() {
         byte[] data = new byte[random.nextInt(50) == 0 ? random.nextInt(100_000) : random.nextInt(2, 200)];
         random.nextBytes(data);
-        return client.getLogClient().write(data, Lane.LIVE).thenCompose(blob -> {
+        return client.getLogClient().write(data, BlobKind.INPUT).thenCompose(blob -> {
             oracle.observeWrite(blob, data);
             int split = random.nextInt(data.length + 1);
             List<InputEntry> entries = List.of(

@@ -18,7 +18,6 @@ final class AppendFile implements Closeable {
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
     private final DataDirectory directory;
-    private final Path path;
     private final FileChannel channel;
 
     /** The data of the last, partial block. */
@@ -30,17 +29,12 @@ final class AppendFile implements Closeable {
     /** Opens or creates {@code path}, whose data ends at {@code endOffset}. */
     AppendFile(DataDirectory directory, Path path, long endOffset) throws IOException {
         this.directory = directory;
-        this.path = path;
         this.endOffset = endOffset;
         if (getTailBytes() > 0) {
             byte[] stored = directory.readBytes(path, endOffset - getTailBytes(), getTailBytes());
             System.arraycopy(stored, 0, tail, 0, stored.length);
         }
         this.channel = directory.openChannel(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    }
-
-    Path getPath() {
-        return path;
     }
 
     long getEndOffset() {

@@ -1,5 +1,6 @@
 package dev.lockstep.transport.runtime;
 
+import java.util.LinkedHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,11 +12,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The blocking modifications of one lane, on one thread. The file of the last append stays open. */
+/** The blocking modifications of one lane, on one thread. The files of the last appends stay open. */
 final class LaneWriter implements Closeable {
+    private static final int MAX_OPEN_FILE_COUNT = 8;
+
     private final DataDirectory directory;
     private final SpaceReclaimer reclaimer;
-    private @Nullable AppendFile current;
+    private final LinkedHashMap<Path, AppendFile> openFiles = new LinkedHashMap<>();
 
     LaneWriter(DataDirectory directory, SpaceReclaimer reclaimer) {
         this.reclaimer = reclaimer;
@@ -23,21 +26,27 @@ final class LaneWriter implements Closeable {
     }
 
     void appendPieces(Path path, long offset, List<ByteBuffer> pieces) throws IOException {
-        if (current == null || !current.getPath().equals(path) || current.getEndOffset() != offset) {
-            close();
-            current = new AppendFile(directory, path, offset);
+        AppendFile file = openFiles.get(path);
+        if (file == null || file.getEndOffset() != offset) {
+            closeFile(path);
+            file = new AppendFile(directory, path, offset);
+        }
+        openFiles.putLast(path, file);
+        if (openFiles.size() > MAX_OPEN_FILE_COUNT) {
+            closeFile(openFiles.firstEntry().getKey());
         }
         try {
-            current.appendPieces(pieces);
+            file.appendPieces(pieces);
         } catch (IOException failure) {
-            close();
+            closeFile(path);
             throw failure;
         }
     }
 
     void syncFile(Path path) throws IOException {
-        if (current != null && current.getPath().equals(path)) {
-            current.syncFile();
+        AppendFile file = openFiles.get(path);
+        if (file != null) {
+            file.syncFile();
             return;
         }
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
@@ -71,16 +80,15 @@ final class LaneWriter implements Closeable {
 
     @Override
     public void close() throws IOException {
-        AppendFile opened = current;
-        current = null;
-        if (opened != null) {
-            opened.close();
+        for (Path path : List.copyOf(openFiles.keySet())) {
+            closeFile(path);
         }
     }
 
     private void closeFile(Path path) throws IOException {
-        if (current != null && current.getPath().equals(path)) {
-            close();
+        AppendFile file = openFiles.remove(path);
+        if (file != null) {
+            file.close();
         }
     }
 }

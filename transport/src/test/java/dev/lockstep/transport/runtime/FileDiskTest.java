@@ -50,7 +50,7 @@ class FileDiskTest {
     }
 
     @Test
-    void readsUnalignedAppendsToAlternatingFilesAcrossRestart() throws IOException {
+    void readsUnalignedAppendsAcrossRestarts() throws IOException {
         Random random = new Random(1);
         byte[] content = new byte[3_000_001];
         random.nextBytes(content);
@@ -60,11 +60,10 @@ class FileDiskTest {
             byte[] data = Arrays.copyOfRange(content, offset, boundaries[index]);
             runOperation(disk -> appendBytes(disk, "large", offset, data));
             if (index % 2 == 0) {
-                runOperation(disk -> appendBytes(disk, "other", 0, new byte[1]));
+                closeEnvironment();
+                startEnvironment();
             }
         }
-        closeEnvironment();
-        startEnvironment();
 
         byte[] stored = readBytes("large", 0, Integer.MAX_VALUE);
         assertThat(stored).isEqualTo(Arrays.copyOf(content, Math.max(content.length, stored.length)));

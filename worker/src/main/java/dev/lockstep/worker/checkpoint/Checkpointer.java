@@ -1,5 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
@@ -99,7 +100,7 @@ public final class Checkpointer implements AutoCloseable {
                     .toList();
             GroupManifest manifest =
                     new GroupManifest(GroupManifest.FORMAT_VERSION, encoded, history, catalogChangeTimestamp);
-            access.writeUntilDone(GroupManifest.CODEC.encode(manifest), blob -> {
+            access.writeUntilDone(GroupManifest.CODEC.encode(manifest), BlobKind.CHECKPOINT, blob -> {
                 referenced.add(blob);
                 reportCheckpoint(new CheckpointReport(
                         source.generation, source.groupIndex, timestamp, attemptBaseTimestamp, blob, referenced));

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.transport.Environment;
@@ -113,7 +114,7 @@ final class ShardUpload {
             writtenBytes += part.length;
             long durationNanos = part.length * 1_000_000_000L / bytesPerSecond;
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
-            blobs.writeUntilDone(part, blob -> {
+            blobs.writeUntilDone(part, BlobKind.CHECKPOINT, blob -> {
                 locators.put(index, GroupManifest.LOCATOR_CODEC.encode(blob));
                 scheduleTask();
             });

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.history;
 
+import dev.lockstep.log.BlobKind;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -73,7 +74,7 @@ final class HistorySection {
         }
         int end = (int) Math.min(source.length, offset + BLOB_BYTES);
         access.writeUntilDone(
-                source.length <= BLOB_BYTES ? source : Arrays.copyOfRange(source, (int) offset, end), blob -> {
+                source.length <= BLOB_BYTES ? source : Arrays.copyOfRange(source, (int) offset, end), BlobKind.HISTORY, blob -> {
                     blobs.add(blob);
                     upload(access, listener);
                 });

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.storage;
 
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
@@ -72,8 +73,8 @@ public final class BlobAccess implements AutoCloseable {
         new Retry<>(() -> read(blob), receiver, true).startAttempt();
     }
 
-    public void writeUntilDone(byte[] bytes, Consumer<BlobId> receiver) {
-        Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, Lane.BULK), receiver, false);
+    public void writeUntilDone(byte[] bytes, BlobKind kind, Consumer<BlobId> receiver) {
+        Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, kind), receiver, false);
         long delayNanos = writeStartNanos - environment.getClock().getNanos();
         if (delayNanos > 0) {
             environment.getScheduler().schedule(Duration.ofNanos(delayNanos), retry::startAttempt);

@@ -1,0 +1,29 @@
+package dev.lockstep.log;
+
+import dev.lockstep.transport.Lane;
+
+/** Blobs of one kind become garbage at similar times, so they share files, which are then deleted without compaction. */
+public enum BlobKind {
+    INPUT(Lane.LIVE, true),
+    HISTORY(Lane.BULK, true),
+    CHECKPOINT(Lane.BULK, false),
+    /** A blob of any kind that repair or compaction has copied. It supersedes an earlier copy on the same node. */
+    COPY(Lane.BULK, false);
+
+    private final Lane lane;
+    private final boolean isExpiringInOrder;
+
+    BlobKind(Lane lane, boolean isExpiringInOrder) {
+        this.lane = lane;
+        this.isExpiringInOrder = isExpiringInOrder;
+    }
+
+    public Lane getLane() {
+        return lane;
+    }
+
+    /** Returns whether the blobs become garbage in the order of their writes, at about the end of the retention. */
+    public boolean isExpiringInOrder() {
+        return isExpiringInOrder;
+    }
+}
