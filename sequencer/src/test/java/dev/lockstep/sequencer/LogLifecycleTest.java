@@ -1,12 +1,11 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.log.BlobKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.transport.Lane;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;

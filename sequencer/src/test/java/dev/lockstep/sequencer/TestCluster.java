@@ -1,16 +1,15 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.log.BlobKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.node.LogNode;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;

@@ -1,6 +1,5 @@
 package dev.lockstep.worker;
 
-import dev.lockstep.log.BlobKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -13,6 +12,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -26,7 +26,6 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.client.ScanResult;
 import dev.lockstep.worker.client.WorkerClient;

@@ -1,16 +1,15 @@
 package dev.lockstep.gateway.ingest;
 
-import dev.lockstep.log.BlobKind;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,12 +1,10 @@
 package dev.lockstep.log.node;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.LongSupplier;
-import java.util.EnumMap;
-import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogClient;
@@ -17,6 +15,7 @@ import dev.lockstep.transport.Lane;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,9 +1,9 @@
 package dev.lockstep.log.node;
 
-import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.log.LogProtocol;

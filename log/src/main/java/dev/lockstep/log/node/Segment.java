@@ -1,11 +1,11 @@
 package dev.lockstep.log.node;
 
 import static com.google.common.base.Preconditions.checkState;
-import com.google.common.base.Enums;
-import dev.lockstep.log.BlobKind;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Enums;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
@@ -44,7 +44,8 @@ final class Segment {
             return Optional.empty();
         }
         String[] parts = file.name().split("-");
-        BlobKind kind = Enums.getIfPresent(BlobKind.class, parts[1].toUpperCase(Locale.ROOT)).orNull();
+        BlobKind kind = Enums.getIfPresent(BlobKind.class, parts[1].toUpperCase(Locale.ROOT))
+                .orNull();
         checkState(kind != null, "file=%s has a format that is not supported", file.name());
         return Optional.of(new Segment(kind, Long.parseLong(parts[2]), file.sizeBytes()));
     }

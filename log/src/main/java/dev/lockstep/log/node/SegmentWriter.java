@@ -1,11 +1,11 @@
 package dev.lockstep.log.node;
 
-import dev.lockstep.log.BlobKind;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
@@ -106,8 +106,7 @@ final class SegmentWriter {
         Disk disk = environment.getDisk();
         environment.whenComplete(
                 CompletableFuture.allOf(
-                        disk.append(target.getName(), groupOffset, records, lane),
-                        disk.sync(target.getName(), lane)),
+                        disk.append(target.getName(), groupOffset, records, lane), disk.sync(target.getName(), lane)),
                 _ -> {
                     syncTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
                     finishGroup(target, group, locations);

@@ -1,12 +1,11 @@
 package dev.lockstep.log.node;
 
-import java.util.LinkedHashSet;
-import dev.lockstep.log.BlobKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogClient;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -61,7 +61,7 @@ class LogNodeTest {
     @ParameterizedTest
     @EnumSource(BlobKind.class)
     void readsEverySliceAfterAllNodesLosePower(BlobKind kind) {
-Lane lane = kind.getLane();
+        Lane lane = kind.getLane();
         Map<BlobId, byte[]> blobs = new LinkedHashMap<>();
         for (int sizeBytes : new int[] {0, 1, 32_767, 32_768, 32_769, 200_000}) {
             byte[] data = createData(sizeBytes);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RaftFileFormat {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private static final int PREFIX_BYTES = 8;
     private static final RecordCodec<Frame> CODEC = RecordCodec.of(Frame.class);

@@ -39,7 +39,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("2:c77e955c");
+                .isEqualTo("3:4311ebed");
     }
 
     @Test

@@ -1,12 +1,11 @@
 package dev.lockstep.simulation.inputlog;
 
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.simulation.cluster.NodeProcess;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

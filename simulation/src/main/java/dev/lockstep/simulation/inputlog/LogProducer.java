@@ -1,10 +1,10 @@
 package dev.lockstep.simulation.inputlog;
 
-import dev.lockstep.log.BlobKind;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
@@ -14,7 +14,6 @@ import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.simulation.cluster.NodeProcess;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.lockstep.transport.runtime;
 
-import java.util.LinkedHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The blocking modifications of one lane, on one thread. The files of the last appends stay open. */
 final class LaneWriter implements Closeable {

@@ -1,8 +1,8 @@
 package dev.lockstep.worker.checkpoint;
 
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.CheckpointReport;

@@ -1,12 +1,12 @@
 package dev.lockstep.worker.history;
 
-import dev.lockstep.log.BlobKind;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.worker.history.SectionCodec.EncodedSection;
 import dev.lockstep.worker.output.ViewSet;
@@ -74,7 +74,9 @@ final class HistorySection {
         }
         int end = (int) Math.min(source.length, offset + BLOB_BYTES);
         access.writeUntilDone(
-                source.length <= BLOB_BYTES ? source : Arrays.copyOfRange(source, (int) offset, end), BlobKind.HISTORY, blob -> {
+                source.length <= BLOB_BYTES ? source : Arrays.copyOfRange(source, (int) offset, end),
+                BlobKind.HISTORY,
+                blob -> {
                     blobs.add(blob);
                     upload(access, listener);
                 });

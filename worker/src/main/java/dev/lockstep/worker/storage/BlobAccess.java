@@ -1,7 +1,7 @@
 package dev.lockstep.worker.storage;
 
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Environment;
