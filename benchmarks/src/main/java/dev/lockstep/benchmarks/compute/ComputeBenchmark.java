@@ -23,6 +23,9 @@ public final class ComputeBenchmark {
     /** 2027-01-01 00:00 UTC. A fixed start makes runs with time windows comparable. */
     private static final long START_TIMESTAMP = 1_798_761_600_000L;
 
+    private static final int SETTLEMENT_COUNT = 5;
+    private static final int MAX_SETTLEMENT_CHANGE_COUNT = 200_000;
+
     private final ComputeOptions options;
     private final PrintStream log;
     private final LocalEngine engine;
@@ -67,6 +70,7 @@ public final class ComputeBenchmark {
         log.println("Measuring after the warm-up");
         measureSteps(steps.subList(firstMeasuredIndex, firstMeasuredIndex + options.getMeasuredStepCount()), checker);
 
+        measureSettlements(input);
         log.println("Comparing views with their queries");
         figures.put(
                 "checked_views", checker.compareWithQueries(workload.getPrincipalViewNames(), options.checkDuration()));
@@ -124,6 +128,24 @@ public final class ComputeBenchmark {
         figures.put("final_state_bytes", getStateBytes());
         if (options.printsProfile()) {
             OperatorProfile.collect(engine).print(startProfile, engine.getActiveCatalog(), transactionCount, log);
+        }
+    }
+
+    /** Times steps that hold one large transaction each. A short run gets smaller ones. */
+    private void measureSettlements(InputGenerator input) {
+        int changeCount = Math.clamp(options.measuredTransactionCount() / 40 * 4, 4, MAX_SETTLEMENT_CHANGE_COUNT);
+        stages = new StageProfile();
+        long[] stepNanos = runSteps(
+                input.generateSettlements(backend.getTimestamp(), SETTLEMENT_COUNT, changeCount),
+                options.maxDuration());
+        if (stepNanos.length > 0) {
+            figures.put("settlement_changes", changeCount);
+            figures.put(
+                    "settlement_ms",
+                    Arrays.stream(stepNanos)
+                            .mapToObj(nanos -> roundToHundredths(nanos / 1e6))
+                            .toList());
+            figures.put("settlement_stage_mean_and_slowest_us", stages.listMicros());
         }
     }
 

@@ -101,4 +101,16 @@ public final class InputGenerator {
             }
         });
     }
+
+    /** Returns {@code stepCount} steps of one transaction of {@code changeCount} changes, or none if the workload has none. */
+    List<Step> generateSettlements(long timestamp, int stepCount, int changeCount) {
+        TransactionGenerator generator = workload.createSettlementGenerator(tables, changeCount);
+        List<Step> steps = new ArrayList<>();
+        TransactionBuffer buffer = new TransactionBuffer(chunks -> steps.add(new Step(1, chunks)));
+        for (int index = 0; generator != null && index < stepCount; index++) {
+            buffer.appendTransaction(generator, timestamp * 1000);
+            buffer.flush();
+        }
+        return steps;
+    }
 }
