@@ -20,6 +20,19 @@ class SequencingTest {
     private final SequencerClient client = cluster.client;
 
     @Test
+    void batchesRequestsOnlyWhileTimestampsHaveInput() {
+        TestCluster cluster = new TestCluster(1, 3);
+        for (int sequence = 1; sequence <= 60; sequence++) {
+            cluster.submitEntry(cluster.createEntry("producer", sequence, 1, 0));
+        }
+        assertThat(cluster.client.getBatchInterval()).isEqualTo(Duration.ofMillis(7));
+
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.client.getBatchInterval()).isZero();
+    }
+
+    @Test
     void acceptsOnlyEntriesThatContinueTheProducersSequence() {
         InputEntry first = cluster.createEntry("producer", 1, 3, 0);
         InputEntry retry = cluster.createEntry("producer", 2, 4, 2);

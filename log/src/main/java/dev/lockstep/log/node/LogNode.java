@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves one machine's share of the blobs, and in the background repairs, scrubs and compacts them.
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * copies. Create and call it on the event loop.
  */
 public final class LogNode {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogNode.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SCRUB_PAUSE = Duration.ofSeconds(30);
     private static final long SCRUB_BYTES_PER_MILLI = 4_000;
@@ -142,6 +145,7 @@ public final class LogNode {
     }
 
     private void startMaintenance() {
+        LOGGER.info("Loaded blobCount={} with storedBytes={}", store.getBlobCount(), store.getStoredBytes());
         environment.getScheduler().scheduleRepeating(MAINTENANCE_INTERVAL, this::repairCopies);
         BlobSweep.start(environment, MAINTENANCE_INTERVAL, store::findBlobsToCompact, store::moveBlob);
         BlobSweep.start(environment, MAINTENANCE_INTERVAL, () -> List.copyOf(damagedBlobs), this::restoreBlob);

@@ -7,6 +7,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogMember;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.WorkerState;
@@ -41,6 +42,7 @@ public final class Leadership {
     private final TimestampIssuer issuer;
     private final NodeDirectory directory;
     private final Cancellable membershipTimer;
+    private long gatewayCount;
     private CompletableFuture<Boolean> viewUpdate = completedFuture(true);
 
     public Leadership(
@@ -59,8 +61,7 @@ public final class Leadership {
         this.directory = new NodeDirectory(environment.getClock());
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
         this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
-        this.membershipTimer =
-                environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateLogMembers);
+        this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);
     }
 
@@ -88,7 +89,7 @@ public final class Leadership {
                 heartbeat.logViewVersion() < view.version() ? view : null,
                 state.getUptimeMillis(),
                 directory.getIntervalMillis(),
-                state.getBatchMillis(),
+                state.getBatchMillis(gatewayCount),
                 replica.getMembers());
     }
 
@@ -136,7 +137,8 @@ public final class Leadership {
                 List.copyOf(Sets.difference(currentBlobs, nextBlobs)))));
     }
 
-    private void updateLogMembers() {
+    private void updateMembers() {
+        gatewayCount = directory.countNodes(NodeRole.GATEWAY);
         List<LogMember> members =
                 LogMembership.computeMembers(state.getLogView(), directory, configuration.logNodeTimeout());
         if (viewUpdate.isDone() && !members.equals(state.getLogView().members())) {

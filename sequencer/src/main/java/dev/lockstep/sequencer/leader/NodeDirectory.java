@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.leader;
 
+import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
 import dev.lockstep.transport.Address;
@@ -38,6 +39,12 @@ final class NodeDirectory {
 
     int getNodeCount() {
         return entries.size();
+    }
+
+    long countNodes(NodeRole role) {
+        return entries.values().stream()
+                .filter(entry -> entry.heartbeat().descriptor().role() == role)
+                .count();
     }
 
     long getIntervalMillis() {

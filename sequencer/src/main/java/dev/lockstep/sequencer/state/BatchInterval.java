@@ -3,11 +3,14 @@ package dev.lockstep.sequencer.state;
 /**
  * For how long clients collect input and strict reads: a third of the recent spacing of the timestamps with input, and
  * no time on an idle cluster. Both kinds of request wait for a timestamp anyway, so sending them more often would only
- * cost messages and fsyncs.
+ * cost messages and fsyncs. The interval adds to the latency, so it grows beyond a few milliseconds only as far as the
+ * leader needs to receive at most a thousand submissions a second.
  */
 final class BatchInterval {
     private static final int BATCHES_PER_TIMESTAMP = 3;
     private static final long MAX_SPACING_MILLIS = 120;
+    private static final long MIN_LIMIT_MILLIS = 7;
+    private static final long LIMIT_MILLIS_PER_GATEWAY = 1;
     private static final double SMOOTHING_FACTOR = 1.0 / 8;
 
     private double spacingMillis;
@@ -17,7 +20,8 @@ final class BatchInterval {
         spacingMillis += SMOOTHING_FACTOR * (sampleMillis - spacingMillis);
     }
 
-    long getMillis() {
-        return Math.round(spacingMillis / BATCHES_PER_TIMESTAMP);
+    long getMillis(long gatewayCount) {
+        long limitMillis = Math.max(MIN_LIMIT_MILLIS, LIMIT_MILLIS_PER_GATEWAY * gatewayCount);
+        return Math.min(Math.round(spacingMillis / BATCHES_PER_TIMESTAMP), limitMillis);
     }
 }

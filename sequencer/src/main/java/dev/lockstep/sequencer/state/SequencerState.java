@@ -73,8 +73,8 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     /** Returns for how long clients should collect requests. This estimate is not part of the replicated state. */
-    public long getBatchMillis() {
-        return batchInterval.getMillis();
+    public long getBatchMillis(long gatewayCount) {
+        return batchInterval.getMillis(gatewayCount);
     }
 
     public LogView getLogView() {
