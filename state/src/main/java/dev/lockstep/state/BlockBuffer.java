@@ -70,6 +70,11 @@ final class BlockBuffer {
         finishRows(1);
     }
 
+    /** Queues rows that are encoded already. */
+    void addBlock(RowBlock block) {
+        blocks.add(block);
+    }
+
     /** Returns the next block, which is a short one if no full one is left, or null if there are no rows. */
     @Nullable
     RowBlock takeBlock() {

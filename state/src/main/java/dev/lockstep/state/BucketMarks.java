@@ -14,6 +14,9 @@ import java.util.List;
 final class BucketMarks {
     static final int RANGE_COUNT = 3;
 
+    /** The capture index of a leaf whose packed rows are to be copied too. */
+    static final int PACKED_ROWS = -1;
+
     private int[] baseIndexes = new int[1];
     private int[] markIndexes = new int[1];
 
@@ -52,11 +55,11 @@ final class BucketMarks {
         return index;
     }
 
-    /** Sets the mark after the rows of each leaf. A capture then starts at the base, or at row 0 if {@code isFull}. */
+    /** Sets the mark after the rows of each leaf. A capture then starts at the base, or at the packed rows if {@code isFull}. */
     void mark(BucketPages pages, List<Bucket> leaves, boolean isFull) {
         for (int index = 0; index < leaves.size(); index++) {
             markIndexes[index] = pages.getRowCount(leaves.get(index));
-            captureIndexes[index] = isFull ? 0 : baseIndexes[index];
+            captureIndexes[index] = isFull ? PACKED_ROWS : baseIndexes[index];
         }
         isMarked = true;
     }

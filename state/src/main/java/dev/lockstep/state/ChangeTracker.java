@@ -19,13 +19,14 @@ final class ChangeTracker {
     private final RowStorage storage;
     private final ValuePool pool;
     private final int keyWidth;
-    private final RowChanges unconfirmed = new RowChanges();
-    private final RowChanges recent = new RowChanges();
+    private RowChanges unconfirmed = new RowChanges();
+    private RowChanges recent = new RowChanges();
 
     /** The rows that the capture has yet to copy, all of them unchanged since the mark. */
     private final RowBits pendingRows = new RowBits();
 
     private boolean isTracking;
+    private boolean isMarkConfirmed = true;
     private boolean allowsPatches;
     private @Nullable TableCapture capture;
 
@@ -88,11 +89,8 @@ final class ChangeTracker {
     TableCapture beginCapture(RowTable table, BlockBuffer.Encoder encoder, boolean isFull) {
         mark();
         boolean capturesAll = isFull || unconfirmed.needsFullCapture;
-        pendingRows.clear();
-        pendingRows.addAll(storage.getLiveRows(), storage.getRowLimit());
-        if (!capturesAll) {
-            pendingRows.retainAll(unconfirmed.dirtyRows, storage.getRowLimit());
-        }
+        RowBits liveRows = storage.getLiveRows();
+        pendingRows.setToIntersection(liveRows, capturesAll ? liveRows : unconfirmed.dirtyRows, storage.getRowLimit());
         capture = new TableCapture(table, encoder, pendingRows, capturesAll ? null : unconfirmed, allowsPatches);
         return capture;
     }
@@ -111,7 +109,14 @@ final class ChangeTracker {
         recent.ensureCapacity(rowLimit);
         unconfirmed.ensureCapacity(rowLimit);
         pendingRows.ensureCapacity(rowLimit);
-        unconfirmed.absorb(recent, rowLimit, pool);
+        if (isMarkConfirmed) {
+            RowChanges empty = unconfirmed;
+            unconfirmed = recent;
+            recent = empty;
+        } else {
+            unconfirmed.absorb(recent, rowLimit, pool);
+        }
+        isMarkConfirmed = false;
         if (exceedsRemovedKeyLimit(unconfirmed)) {
             requireFullCapture(unconfirmed);
         }
@@ -122,6 +127,7 @@ final class ChangeTracker {
     void confirmMark() {
         if (capture == null) {
             unconfirmed.clear(pool);
+            isMarkConfirmed = true;
         }
     }
 

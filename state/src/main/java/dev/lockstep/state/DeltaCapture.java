@@ -11,6 +11,7 @@ final class DeltaCapture implements RowCapture {
     private final TableSummary summary;
     private final boolean isFull;
     private final BucketPages pages;
+    private final PackedRows packed;
     private final BucketMarks marks;
     private final List<Bucket> leaves;
     private final BlockBuffer buffer;
@@ -23,12 +24,14 @@ final class DeltaCapture implements RowCapture {
             TableSummary summary,
             boolean isFull,
             BucketPages pages,
+            PackedRows packed,
             BucketMarks marks,
             List<Bucket> leaves,
             BlockBuffer.Encoder encoder) {
         this.summary = summary;
         this.isFull = isFull;
         this.pages = pages;
+        this.packed = packed;
         this.marks = marks;
         this.leaves = leaves;
         this.buffer = new BlockBuffer(encoder, summary.layout(), RowBlock.Kind.ROWS, 0);
@@ -67,6 +70,10 @@ final class DeltaCapture implements RowCapture {
             return;
         }
         int from = marks.takeCaptureIndex(bucket.index);
+        if (from == BucketMarks.PACKED_ROWS) {
+            bucket.blocks.forEach(block -> buffer.addBlock(packed.copyBlock(block)));
+            from = 0;
+        }
         int to = marks.getMarkIndex(bucket.index);
         pages.prefetchRange(bucket, from, to);
         long rowBytes = (long) summary.layout().getWidth() * Long.BYTES;

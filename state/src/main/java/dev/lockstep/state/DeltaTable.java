@@ -3,11 +3,13 @@ package dev.lockstep.state;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
+import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +19,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is appended to the bucket of its group key, which costs one cache miss and no comparison. A bucket is
  * consolidated each time that it has about doubled, and is split while it is large. A lookup scans the bucket, so a bucket
  * that is looked up often is split further. An incremental checkpoint is the rows appended since the last one.
+ * {@link BucketRewriter} also packs the old rows of a large table.
  */
 public final class DeltaTable {
-    private static final int MAX_BUCKET_ROWS = 2048;
-    private static final int MIN_BUCKET_ROWS = 32;
     /** A bucket that is scanned more often than this between two rewrites is split. */
     private static final int LOOKUPS_PER_SPLIT = 4;
 
-    private static final int PREFETCHED_GROUP_COUNT = 32;
+    /** Scanning a packed row costs less, and rewriting one more. */
+    private static final int PACKED_LOOKUPS_PER_SPLIT = 64;
 
-    private static final long MAX_SMALL_TABLE_BYTES = 64 << 20;
-    private static final int SMALL_TABLE_SLACK_FACTOR = 3;
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int PREFETCHED_GROUP_COUNT = 32;
+    private static final int FREE_SLICE_ROW_COUNT = 1 << 15;
 
     private final String name;
     private final TableLayout layout;
@@ -39,7 +40,12 @@ public final class DeltaTable {
     private final BucketPages pages;
     private final BucketMarks marks = new BucketMarks();
     private final List<Bucket> fullBuckets = new ArrayList<>();
-    private Consolidator consolidator = (words, from, to) -> to;
+    private final PackedRows packed;
+    private final BucketRewriter rewriter;
+
+    /** Copies of the packed rows that lookups have found. Their ids are the complements of their indexes. */
+    private final RowStorage foundRows;
+
     private @Nullable DeltaCapture capture;
 
     /** Adds up rows with equal keys. The owner supplies it, because only the owner knows how values add. */
@@ -58,6 +64,9 @@ public final class DeltaTable {
         this.pool = store.getPool();
         this.buffers = store.getProbeBuffers();
         this.pages = new BucketPages(store, width);
+        this.packed = new PackedRows(store, width);
+        this.rewriter = new BucketRewriter(layout, buffers, trie, pages, packed, marks);
+        this.foundRows = new RowStorage(store.getAllocator(), width);
     }
 
     public String getName() {
@@ -70,30 +79,22 @@ public final class DeltaTable {
 
     /** Returns the number of stored rows, which depends on when buckets were last consolidated. */
     public int getRowCount() {
-        return pages.getRowCount();
+        return Math.addExact(pages.getRowCount(), packed.getRowCount());
     }
 
     public long getSizeBytes() {
-        return pages.getSizeBytes();
+        return pages.getSizeBytes() + packed.getSizeBytes();
     }
 
     /** Until this is called, as during a restore, buckets are split but not consolidated. */
     public void setConsolidator(Consolidator newConsolidator) {
-        consolidator = newConsolidator;
+        rewriter.setConsolidator(newConsolidator);
     }
 
-    /** Splits a table that is still empty for {@code rowCount} rows, so that loading them rewrites few buckets. */
+    /** Prepares a table that is still empty for a restore of {@code rowCount} rows, which a mark or a consolidator ends. */
     public void reserveRows(int rowCount) {
-        if (getRowCount() > 0) {
-            return;
-        }
-        while ((long) trie.getLeaves().size() * (MAX_BUCKET_ROWS * 3 / 4) < rowCount) {
-            List.copyOf(trie.getLeaves()).forEach(trie::splitLeaf);
-        }
-        for (Bucket bucket : trie.getLeaves()) {
-            placeRows(bucket, new long[0], new int[BucketMarks.RANGE_COUNT], MAX_BUCKET_ROWS);
-            bucket.rewriteCount =
-                    computeRewriteCount(bucket, rowCount / trie.getLeaves().size());
+        if (getRowCount() == 0) {
+            rewriter.beginLoad(rowCount);
         }
     }
 
@@ -102,15 +103,23 @@ public final class DeltaTable {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             appendBlock(columns, from, Math.min(KeyIndex.BLOCK_SIZE, count - from));
             for (int index = 0; index < fullBuckets.size(); index++) {
-                rewriteBucket(fullBuckets.get(index), MAX_BUCKET_ROWS);
+                captureBucket(fullBuckets.get(index));
+                rewriter.rewriteBucket(fullBuckets.get(index));
             }
             fullBuckets.clear();
         }
     }
 
+    /** Invalidates the ids that {@link #findRows} has listed, and reuses the memory of their rows. */
+    public void forgetFoundRows() {
+        if (foundRows.getRowLimit() > 0) {
+            foundRows.clear();
+        }
+    }
+
     /** Appends the ids of the rows with this group key to {@code rows}. They are valid until the next split or append. */
     public void findRows(long[] groupKey, IntArrayList rows) {
-        trie.forEachLeaf(hashWords(groupKey, 0, layout.groupWidth()), leaf -> scanBucket(leaf, groupKey, rows));
+        trie.forEachLeaf(hashGroupKey(groupKey), leaf -> scanBucket(leaf, groupKey, rows));
     }
 
     /**
@@ -134,17 +143,20 @@ public final class DeltaTable {
     /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
     public boolean isSplitDue(long[] groupKey) {
         Bucket bucket = findFirstLeaf(groupKey);
-        return bucket.lookupCount > LOOKUPS_PER_SPLIT && pages.getRowCount(bucket) > MIN_BUCKET_ROWS;
+        return bucket.packedRowCount > 0
+                ? bucket.lookupCount > PACKED_LOOKUPS_PER_SPLIT
+                : bucket.lookupCount > LOOKUPS_PER_SPLIT && pages.getRowCount(bucket) > BucketRewriter.MIN_BUCKET_ROWS;
     }
 
     /** Makes later lookups of this group, and of those that share its bucket, scan fewer rows. */
     public void splitBucket(long[] groupKey) {
         Bucket bucket = findFirstLeaf(groupKey);
-        rewriteBucket(bucket, Math.max(MIN_BUCKET_ROWS, pages.getRowCount(bucket) / 4));
+        captureBucket(bucket);
+        rewriter.splitBucket(bucket);
     }
 
     private Bucket findFirstLeaf(long[] groupKey) {
-        int groupHash = hashWords(groupKey, 0, layout.groupWidth());
+        int groupHash = hashGroupKey(groupKey);
         int leafIndex = trie.findLeafIndex(groupHash);
         return leafIndex == BucketTrie.DEEPER
                 ? trie.findLeaf((long) groupHash << BucketTrie.GROUP_HASH_BITS)
@@ -153,7 +165,7 @@ public final class DeltaTable {
 
     /** Returns the address of a row that {@link #findRows} listed, for {@link Memory} to read. */
     public long getAddress(int row) {
-        return pages.getAddress(row);
+        return row >= 0 ? pages.getAddress(row) : foundRows.getAddress(~row);
     }
 
     private void appendBlock(long[][] columns, int from, int count) {
@@ -161,7 +173,8 @@ public final class DeltaTable {
         trie.findLeafIndexes(leafIndexes, count, buffers.prefetcher);
         for (int index = 0; index < count; index++) {
             if (leafIndexes[index] == BucketTrie.DEEPER) {
-                leafIndexes[index] = trie.findLeaf(computePath(gatherKey(columns, from + index), 0)).index;
+                leafIndexes[index] =
+                        trie.findLeaf(BucketHash.computePath(gatherKey(columns, from + index), 0, layout)).index;
             }
         }
         int pageCount = pages.appendRows(leafIndexes, count, buffers.relatedRows);
@@ -176,7 +189,8 @@ public final class DeltaTable {
     private void addPages(int[] leafIndexes, int[] newPages, int count) {
         for (int index = 0; index < count; index++) {
             Bucket bucket = trie.getLeaves().get(leafIndexes[index]);
-            if (bucket.pages.size() * BucketPages.PAGE_ROWS >= Math.max(MIN_BUCKET_ROWS, bucket.rewriteCount)) {
+            if (bucket.pages.size() * BucketPages.PAGE_ROWS
+                    >= Math.max(BucketRewriter.MIN_BUCKET_ROWS, bucket.rewriteCount)) {
                 bucket.rewriteCount = Integer.MAX_VALUE;
                 fullBuckets.add(bucket);
             }
@@ -187,6 +201,9 @@ public final class DeltaTable {
     private void scanBucket(Bucket bucket, long[] groupKey, IntArrayList rows) {
         int count = pages.getRowCount(bucket);
         bucket.lookupCount++;
+        if (bucket.packedRowCount > 0) {
+            packed.findRows(bucket, groupKey, words -> rows.add(addFoundRow(words)));
+        }
         if (bucket.pages.size() > BucketPages.MAX_SMALL_PAGE_COUNT) {
             pages.prefetchPages(bucket);
         }
@@ -212,95 +229,24 @@ public final class DeltaTable {
         return true;
     }
 
-    /** Consolidates the ranges between the checkpoint marks separately, because the later ones are the next increment. */
-    private void rewriteBucket(Bucket bucket, int maxRowCount) {
+    private int addFoundRow(long[] words) {
+        int row = foundRows.allocateUninitializedRow();
+        Memory.putWords(foundRows.getAddress(row), words, 0, width);
+        return ~row;
+    }
+
+    private void captureBucket(Bucket bucket) {
         if (capture != null) {
             capture.captureBucket(bucket);
         }
-        int[] ends = marks.getRangeEnds(bucket.index, pages.getRowCount(bucket));
-        long[] words = buffers.getBucketWords(pages.getRowCount(bucket) * width);
-        pages.takeRows(bucket, words);
-        for (int range = 0, from = 0, newEnd = 0; range < ends.length; range++) {
-            int to = ends[range] * width;
-            int length = from == to ? 0 : consolidator.consolidateRows(words, from, to) - from;
-            System.arraycopy(words, from, words, newEnd, length);
-            newEnd += length;
-            ends[range] = newEnd / width;
-            from = to;
-        }
-        placeRows(bucket, words, ends, maxRowCount);
     }
 
-    /** {@code ends} are those of {@link BucketMarks#getRangeEnds}. */
-    private void placeRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
-        int count = ends[ends.length - 1];
-        boolean isSplit = count > maxRowCount
-                && bucket.depth < Long.SIZE
-                && (count > MAX_BUCKET_ROWS || hasSeveralGroups(words, count));
-        if (!isSplit) {
-            pages.putRows(bucket, words, count);
-            marks.setRangeEnds(bucket.index, ends);
-            bucket.lookupCount = 0;
-            bucket.rewriteCount = computeRewriteCount(bucket, count);
-            return;
-        }
-        long[][] childWords = {words, new long[count * width]};
-        int[] counts = new int[2];
-        int[][] childEnds = new int[2][ends.length];
-        for (int range = 0, index = 0; range < ends.length; range++) {
-            for (; index < ends[range]; index++) {
-                int child = selectChild(bucket, words, index * width);
-                System.arraycopy(words, index * width, childWords[child], counts[child]++ * width, width);
-            }
-            childEnds[0][range] = counts[0];
-            childEnds[1][range] = counts[1];
-        }
-        Bucket[] children = trie.splitLeaf(bucket);
-        for (int child = 0; child < children.length; child++) {
-            placeRows(children[child], childWords[child], childEnds[child], maxRowCount);
-        }
+    private int hashGroupKey(long[] groupKey) {
+        return BucketHash.hashWords(groupKey, 0, layout.groupWidth());
     }
 
-    private int selectChild(Bucket bucket, long[] words, int offset) {
-        return bucket.selectChild(
-                bucket.depth < BucketTrie.GROUP_HASH_BITS
-                        ? (long) hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS
-                        : computePath(words, offset));
-    }
-
-    /**
-     * Buckets grow at the same rate, so equal thresholds would make all of them due in one step. A small table spends memory
-     * on more slack, which makes rewrites rarer.
-     */
-    private int computeRewriteCount(Bucket bucket, int rowCount) {
-        int slack = rowCount / 2 + (int) ((rowCount * ((bucket.index * MULTIPLIER) >>> 56)) >>> 8);
-        return rowCount + slack * (pages.getSizeBytes() < MAX_SMALL_TABLE_BYTES ? SMALL_TABLE_SLACK_FACTOR : 1);
-    }
-
-    private boolean hasSeveralGroups(long[] words, int count) {
-        int groupWidth = layout.groupWidth();
-        for (int offset = width; offset < count * width; offset += width) {
-            if (!Arrays.equals(words, 0, groupWidth, words, offset, offset + groupWidth)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Hashes handles as words, which is stable because the table retains them. */
     private int[] hashGroupKeys(long[][] columns, int from, int count) {
-        long[] states = buffers.words;
-        Arrays.fill(states, 0, count, 0);
-        for (int column = 0; column < layout.groupWidth(); column++) {
-            long[] words = columns[column];
-            for (int index = 0; index < count; index++) {
-                states[index] = mix(states[index], words[from + index]);
-            }
-        }
-        for (int index = 0; index < count; index++) {
-            buffers.hashes[index] = finishHash(states[index]);
-        }
-        return buffers.hashes;
+        return BucketHash.hashColumns(columns, layout.groupWidth(), from, count, buffers);
     }
 
     private long[] gatherKey(long[][] columns, int row) {
@@ -311,26 +257,8 @@ public final class DeltaTable {
         return key;
     }
 
-    private long computePath(long[] words, int offset) {
-        return ((long) hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS)
-                | Integer.toUnsignedLong(hashWords(words, offset, layout.keyWidth()) * (int) MULTIPLIER);
-    }
-
-    private static int hashWords(long[] words, int offset, int length) {
-        long state = 0;
-        for (int column = 0; column < length; column++) {
-            state = mix(state, words[offset + column]);
-        }
-        return finishHash(state);
-    }
-
-    private static long mix(long state, long word) {
-        long product = (state ^ word) * MULTIPLIER;
-        return product ^ (product >>> Integer.SIZE);
-    }
-
-    private static int finishHash(long state) {
-        return (int) ((state * MULTIPLIER) >>> Integer.SIZE);
+    int getPackedRowCount() {
+        return packed.getRowCount();
     }
 
     TableSummary getSummary() {
@@ -349,7 +277,7 @@ public final class DeltaTable {
     DeltaCapture beginCapture(BlockBuffer.Encoder encoder, boolean isFull) {
         boolean capturesAll = isFull || !marks.hasBase();
         mark(capturesAll);
-        capture = new DeltaCapture(getSummary(), capturesAll, pages, marks, trie.getLeaves(), encoder);
+        capture = new DeltaCapture(getSummary(), capturesAll, pages, packed, marks, trie.getLeaves(), encoder);
         return capture;
     }
 
@@ -357,6 +285,7 @@ public final class DeltaTable {
         if (capture != null) {
             capture.close();
         }
+        rewriter.endLoad();
         marks.mark(pages, trie.getLeaves(), capturesAll);
     }
 
@@ -366,13 +295,10 @@ public final class DeltaTable {
             return false;
         }
         List<Bucket> leaves = trie.getLeaves();
-        for (int releasedCount = 0; releasedCount < 16 * MAX_BUCKET_ROWS && !leaves.isEmpty(); releasedCount++) {
+        for (int releasedCount = 0; releasedCount < FREE_SLICE_ROW_COUNT && !leaves.isEmpty(); releasedCount++) {
             Bucket bucket = leaves.removeLast();
-            int count = pages.getRowCount(bucket);
-            long[] words = buffers.getBucketWords(count * width);
-            pages.takeRows(bucket, words);
-            Arrays.stream(words, 0, count * width).forEach(pool::release);
-            releasedCount += count;
+            releasedCount += releaseRows(pages.getRowCount(bucket), words -> pages.takeRows(bucket, words));
+            releasedCount += releaseRows(bucket.packedRowCount, words -> packed.takeRows(bucket, words));
         }
         if (leaves.isEmpty()) {
             freeMemory();
@@ -380,7 +306,16 @@ public final class DeltaTable {
         return leaves.isEmpty();
     }
 
+    private int releaseRows(int count, Consumer<long[]> taker) {
+        long[] words = buffers.getBucketWords(count * width);
+        taker.accept(words);
+        Arrays.stream(words, 0, count * width).forEach(pool::release);
+        return count;
+    }
+
     void freeMemory() {
+        packed.free();
+        foundRows.free();
         pages.free();
     }
 }

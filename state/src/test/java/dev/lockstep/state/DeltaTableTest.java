@@ -2,7 +2,6 @@ package dev.lockstep.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
@@ -13,7 +12,6 @@ import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +27,7 @@ final class DeltaTableTest {
             TableLayout.of(2, 1).withGroupWidth(1).withPartitioning(Partitioning.byColumns(0));
     private static final int GROUP_COUNT = 300;
 
-    private final List<byte[]> parts = new ArrayList<>();
+    private final PartStore parts = new PartStore();
 
     private record Key(long group, long member) {}
 
@@ -52,7 +50,7 @@ final class DeltaTableTest {
         }
 
         long toWord(long member) {
-            return member % 10 == 0 ? TextWords.fromString("%012d".formatted(member), pool) : member;
+            return member % 10 == 0 ? TextWords.fromString("00000000" + member, pool) : member;
         }
 
         void addContent(Map<Key, Long> content) {
@@ -68,6 +66,7 @@ final class DeltaTableTest {
                     long member = word >= 0 ? word : Long.parseLong(TextWords.toString(word, pool));
                     addCount(content, new Key(group, member), Memory.getWord(table.getAddress(row), 2));
                 }
+                table.forgetFoundRows();
             }
         }
 
@@ -113,15 +112,7 @@ final class DeltaTableTest {
                     writer.close();
                     continue;
                 }
-                List<byte[]> locators = new ArrayList<>();
-                while (!writer.isComplete()) {
-                    applyRandomStep(replicas, expected, random, 4_000);
-                    for (byte[] part : writer.writeSlice()) {
-                        locators.add(Ints.toByteArray(parts.size()));
-                        parts.add(part);
-                    }
-                }
-                manifest = writer.finish(locators);
+                manifest = parts.writeCheckpoint(writer, () -> applyRandomStep(replicas, expected, random, 4_000));
                 second.store.confirmCheckpoint(manifest.timestamp());
                 assertThat(readCheckpoint(manifest, shardCount)).isEqualTo(expectedAtMark);
                 // Only one replica is read, so their buckets split differently.
@@ -129,6 +120,43 @@ final class DeltaTableTest {
                 first.addContent(content);
                 assertThat(content).isEqualTo(expected);
             }
+        }
+    }
+
+    @Test
+    void packsCheckpointedRowsOfALargeTableAndStillFindsCancelsAndRestoresThem() {
+        Random random = new Random(1);
+        Map<Key, Long> expected = new HashMap<>();
+        try (Replica replica = new Replica()) {
+            CheckpointManifest manifest = null;
+            Map<Key, Long> expectedAtMark = Map.of();
+            for (int round = 0; round < 16; round++) {
+                applyWideStep(replica, expected, random, 100_000);
+                boolean isFull = round == 13;
+                expectedAtMark = round == 15 ? new HashMap<>(expected) : expectedAtMark;
+                manifest = parts.writeCheckpoint(
+                        new CheckpointWriter(
+                                replica.store, new ShardRange(0, 1), isFull ? null : manifest, new byte[0]),
+                        () -> applyWideStep(replica, expected, random, 500));
+                replica.store.confirmCheckpoint(manifest.timestamp());
+            }
+
+            assertThat(replica.getTable().getPackedRowCount())
+                    .isGreaterThan(replica.getTable().getRowCount() / 2);
+            assertThat(readCheckpoint(manifest, 1).equals(expectedAtMark)).isTrue();
+            // Enough lookups to split the packed buckets.
+            for (int count = 0; count < 100; count++) {
+                replica.getTable().findRows(new long[] {1}, new IntArrayList());
+            }
+            Map<Key, Long> content = new HashMap<>();
+            replica.addContent(content);
+            assertThat(content.equals(expected)).isTrue();
+            replica.store.dropDeltaTable("rows");
+            for (int step = 0; step < 100; step++) {
+                replica.store.beginStep(replica.store.getTimestamp() + 1);
+            }
+            replica.pool.sweep();
+            assertThat(replica.pool.getValueCount()).isZero();
         }
     }
 
@@ -162,15 +190,24 @@ final class DeltaTableTest {
         replicas.forEach(replica -> replica.applyStep(delta));
     }
 
+    /** Inserts or retracts keys of a domain that is large enough for most of them to be new. */
+    private static void applyWideStep(Replica replica, Map<Key, Long> expected, Random random, int rowCount) {
+        Map<Key, Long> delta = new HashMap<>();
+        for (int index = 0; index < rowCount; index++) {
+            Key key = new Key(random.nextInt(GROUP_COUNT), 307L * random.nextInt(20_000));
+            delta.put(key, expected.containsKey(key) ? -expected.get(key) : 1);
+        }
+        delta.forEach((key, count) -> addCount(expected, key, count));
+        replica.applyStep(delta);
+    }
+
     private Map<Key, Long> readCheckpoint(CheckpointManifest manifest, int shardCount) {
         Map<Key, Long> content = new HashMap<>();
         for (int index = 0; index < shardCount; index++) {
             try (Replica restored = new Replica()) {
-                CheckpointRestorer restorer = new CheckpointRestorer(
-                        restored.store,
-                        new ShardRange(index, shardCount),
-                        List.of(CheckpointManifest.decode(manifest.encode())));
-                restorer.getParts().forEach(part -> restorer.acceptPart(parts.get(Ints.fromByteArray(part.locator()))));
+                CheckpointRestorer restorer =
+                        new CheckpointRestorer(restored.store, new ShardRange(index, shardCount), List.of(manifest));
+                restorer.getParts().forEach(part -> restorer.acceptPart(parts.readPart(part)));
                 restored.addContent(content);
             }
         }

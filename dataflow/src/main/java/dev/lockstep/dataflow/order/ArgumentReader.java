@@ -57,6 +57,7 @@ final class ArgumentReader implements RowSource {
                 sums.remove(word);
             }
         }
+        table.forgetFoundRows();
         return sums;
     }
 }

@@ -39,10 +39,10 @@ public final class RowBits {
         }
     }
 
-    /** Removes the ids below {@code rowLimit} that {@code other} lacks. */
-    public void retainAll(RowBits other, int rowLimit) {
+    /** Makes this the ids that both sets have. It must have none from {@code rowLimit} on. */
+    public void setToIntersection(RowBits first, RowBits second, int rowLimit) {
         for (int index = 0; index <= rowLimit >>> WORD_SHIFT; index++) {
-            words[index] &= other.words[index];
+            words[index] = first.words[index] & second.words[index];
         }
     }
 

@@ -116,6 +116,13 @@ public final class RowStorage {
         return freeRows.popInt();
     }
 
+    /** Frees all rows, and keeps their memory. Later rows are not zeroed. */
+    public void clear() {
+        liveRows.clear();
+        freeRows.clear();
+        rowLimit = 0;
+    }
+
     public void freeRow(int row) {
         liveRows.remove(row);
         freeRows.add(row);

@@ -73,13 +73,21 @@ public final class Memory {
     }
 
     public static void putBytes(long address, byte[] source) {
-        MemorySegment.copy(source, 0, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, source.length);
+        putBytes(address, source, 0, source.length);
+    }
+
+    public static void putBytes(long address, byte[] source, int offset, int length) {
+        MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
     }
 
     public static byte[] getBytes(long address, int length) {
         byte[] bytes = new byte[length];
-        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, bytes, 0, length);
+        getBytes(address, bytes, 0, length);
         return bytes;
+    }
+
+    public static void getBytes(long address, byte[] target, int offset, int length) {
+        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, target, offset, length);
     }
 
     /** Binds by reflection, because the compiler's warning about the class cannot be suppressed. */

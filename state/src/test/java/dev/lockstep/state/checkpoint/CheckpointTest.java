@@ -3,11 +3,11 @@ package dev.lockstep.state.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.Ints;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.PartStore;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
@@ -34,7 +34,8 @@ class CheckpointTest {
     private static final int GROUP_COUNT = 3000;
     private static final int LARGE_ROW_COUNT = 70_000;
 
-    private final List<byte[]> blobs = new ArrayList<>();
+    private final PartStore partStore = new PartStore();
+    private final List<byte[]> blobs = partStore.getParts();
     private final List<StateStore> stores = new ArrayList<>();
     private final TableModel model = new TableModel();
 
@@ -62,7 +63,7 @@ class CheckpointTest {
                 writer.close();
                 continue;
             }
-            base = complete(writer, () -> runStep(replicas, random, 100));
+            base = partStore.writeCheckpoint(writer, () -> runStep(replicas, random, 100));
             if (random.nextBoolean()) {
                 replicas.get(random.nextInt(2)).confirmCheckpoint(base.timestamp());
             }
@@ -231,8 +232,8 @@ class CheckpointTest {
         StateStore store = createStore();
         store.beginStep(1);
         store.openTable("t", TableLayout.of(1, 0)).findOrInsert(new long[] {1});
-        CheckpointManifest first =
-                complete(new CheckpointWriter(store, WHOLE, null, new byte[0]), () -> store.dropTable("t"));
+        CheckpointManifest first = partStore.writeCheckpoint(
+                new CheckpointWriter(store, WHOLE, null, new byte[0]), () -> store.dropTable("t"));
         store.beginStep(2);
         store.openTable("t", TableLayout.of(1, 0)).findOrInsert(new long[] {2});
         CheckpointManifest second = writeCheckpoint(store, WHOLE, first);
@@ -331,28 +332,16 @@ class CheckpointTest {
     }
 
     private CheckpointManifest writeCheckpoint(StateStore store, ShardRange range, CheckpointManifest base) {
-        return complete(new CheckpointWriter(store, range, base, new byte[0]), () -> {});
-    }
-
-    private CheckpointManifest complete(CheckpointWriter writer, Runnable beforeEachSlice) {
-        List<byte[]> locators = new ArrayList<>();
-        while (!writer.isComplete()) {
-            beforeEachSlice.run();
-            for (byte[] part : writer.writeSlice()) {
-                locators.add(Ints.toByteArray(blobs.size()));
-                blobs.add(part);
-            }
-        }
-        return CheckpointManifest.decode(writer.finish(locators).encode());
+        return partStore.writeCheckpoint(new CheckpointWriter(store, range, base, new byte[0]), () -> {});
     }
 
     private StateStore restore(ShardRange range, List<CheckpointManifest> manifests) {
         StateStore store = createStore();
         CheckpointRestorer restorer = new CheckpointRestorer(store, range, manifests);
-        restorer.getParts().forEach(part -> restorer.acceptPart(blobs.get(Ints.fromByteArray(part.locator()))));
+        restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
         assertThat(restorer.isComplete()).isTrue();
         PartQueue deferred = restorer.getDeferredParts();
-        deferred.getParts().forEach(part -> deferred.acceptPart(blobs.get(Ints.fromByteArray(part.locator()))));
+        deferred.getParts().forEach(part -> deferred.acceptPart(partStore.readPart(part)));
         store.getPool().sweep();
         return store;
     }
