@@ -24,7 +24,9 @@ final class BlobRead {
         this.peers = peers;
         this.slice = slice;
         this.candidates = peers.getCandidates(slice.blob()).iterator();
-        this.timer = peers.getEnvironment().getScheduler().scheduleRepeating(peers.getHedgeDelay(), this::askNextNode);
+        this.timer = peers.getEnvironment()
+                .getScheduler()
+                .scheduleRepeating(peers.getReadHedgeDelay(slice), this::askNextNode);
     }
 
     CompletableFuture<byte[]> start() {

@@ -108,6 +108,22 @@ class LogNodeTest {
     }
 
     @Test
+    void keepsReadsShortWhileANodeStaysPaused() {
+        BlobSlice[] slices = Stream.generate(() -> waitFor(client.write(createData(1_000), BlobKind.INPUT)))
+                .limit(50)
+                .map(blob -> new BlobSlice(blob, 0, 1_000))
+                .toArray(BlobSlice[]::new);
+        machines.getFirst().pause();
+
+        for (BlobSlice slice : slices) {
+            long startMillis = simulation.getWallMillis();
+            waitFor(client.read(slice, Lane.LIVE));
+            assertThat(simulation.getWallMillis() - startMillis).isLessThan(20);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    @Test
     void refusesToAcknowledgeASingleCopy() {
         machines.get(0).kill();
         machines.get(1).kill();
