@@ -27,6 +27,7 @@ import java.util.function.Supplier;
  */
 final class BlobWriter {
     private static final long MIN_BLOB_SPACING_NANOS = Duration.ofMillis(3).toNanos();
+    private static final long MAX_BLOB_SPACING_NANOS = Duration.ofMillis(12).toNanos();
     private static final int LARGE_SEGMENT_BYTES = 48 << 10;
     private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
@@ -110,7 +111,7 @@ final class BlobWriter {
         }
         smallItemBytes -= sizeBytes;
         nextSharedWriteNanos = environment.getClock().getNanos()
-                + Math.max(MIN_BLOB_SPACING_NANOS, batchInterval.get().toNanos());
+                + Math.clamp(batchInterval.get().toNanos(), MIN_BLOB_SPACING_NANOS, MAX_BLOB_SPACING_NANOS);
         sharedWriteCount++;
         List<Item> items = List.copyOf(itemsByStream.values());
         writeBlob(
