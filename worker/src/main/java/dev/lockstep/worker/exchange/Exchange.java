@@ -127,7 +127,7 @@ public final class Exchange {
         if (link == null || message.destinationGroup() != groupIndex) {
             return;
         }
-        link.handleAcknowledgment(source, message.completedTimestamp());
+        link.handleAcknowledgment(source, message);
         if (message.round().compareTo(lastFinishedRound) > 0) {
             inbox.computeIfAbsent(message.round(), _ -> new TreeMap<>())
                     .putIfAbsent(message.sourceGroup(), message.parcels());

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.exchange;
 
+import com.google.common.collect.Comparators;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Network;
@@ -95,10 +96,15 @@ final class NeighborLink {
         sendAndTrim();
     }
 
-    void handleAcknowledgment(Address source, long completedTimestamp) {
+    /** A replica that has reached a round needs no earlier one, which spares a lagging sender those messages. */
+    void handleAcknowledgment(Address source, ExchangeMessage message) {
         Peer peer = peers.get(source);
-        if (peer != null && completedTimestamp > peer.completedTimestamp) {
-            peer.completedTimestamp = completedTimestamp;
+        if (peer == null) {
+            return;
+        }
+        peer.lastSentRound = Comparators.max(peer.lastSentRound, message.round().getPrevious());
+        if (message.completedTimestamp() > peer.completedTimestamp) {
+            peer.completedTimestamp = message.completedTimestamp();
             sendAndTrim();
         }
     }
@@ -116,7 +122,7 @@ final class NeighborLink {
         peer.completedTimestamp = status.completedTimestamp();
         Round missing = status.missingRound();
         if (missing != null && missing.compareTo(peer.lastSentRound) <= 0 && getQueuedBytes(peer) == 0) {
-            peer.lastSentRound = new Round(missing.timestamp(), missing.index() - 1);
+            peer.lastSentRound = missing.getPrevious();
         }
         sendAndTrim();
     }

@@ -7,6 +7,11 @@ public record Round(long timestamp, int index) implements Comparable<Round> {
         return new Round(timestamp, Integer.MAX_VALUE);
     }
 
+    /** Returns the position directly before this round. */
+    Round getPrevious() {
+        return new Round(timestamp, index - 1);
+    }
+
     @Override
     public int compareTo(Round other) {
         int order = Long.compare(timestamp, other.timestamp);
