@@ -10,6 +10,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.checkpoint.CheckpointLoader;
 import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
 import dev.lockstep.worker.checkpoint.Checkpointer;
+import dev.lockstep.worker.checkpoint.UploadSchedule;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.RetentionPolicy;
@@ -42,8 +43,6 @@ final class Replica {
 
     private static final long OVERLOADED_STEP_MICROS = 250_000;
     private static final int YIELD_DIVISOR = 4;
-    private static final long CHECKPOINT_SPREAD_MILLIS = 10_000;
-    private static final long MAX_GROUP_SPACING_MILLIS = 400;
 
     private final WorkerContext context;
     private final int groupIndex;
@@ -103,7 +102,7 @@ final class Replica {
                 blobs,
                 context.coordinator(),
                 new Checkpointer.Source(layout.generation(), groupIndex, threads, history),
-                configuration.checkpointBytesPerSecond());
+                this::getUploadSchedule);
         LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
         new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore).start();
@@ -291,7 +290,6 @@ final class Replica {
         reads.completeTimestamp(completedTimestamp);
         if (record.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
-            blobs.deferWrites(getCheckpointDelay());
             checkpointer.handleCheckpoint(completedTimestamp, isNeeded && isWriter(), catalogChangeTimestamp);
             flaggedTimestamp = completedTimestamp;
         }
@@ -299,10 +297,12 @@ final class Replica {
         startNextStep();
     }
 
-    /** The groups save a checkpoint one after another, because all at once they would delay the input on the log nodes. */
-    private Duration getCheckpointDelay() {
-        return Duration.ofMillis(
-                groupIndex * Math.min(MAX_GROUP_SPACING_MILLIS, CHECKPOINT_SPREAD_MILLIS / layout.getGroupCount()));
+    private UploadSchedule getUploadSchedule() {
+        return UploadSchedule.forGroup(
+                groupIndex,
+                layout.getGroupCount(),
+                context.sequencers().getLogClient().getPlacement().getView().members().size(),
+                context.configuration().checkpointBytesPerSecond());
     }
 
     /**

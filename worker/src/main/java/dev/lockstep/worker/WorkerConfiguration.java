@@ -12,7 +12,7 @@ import dev.lockstep.state.memory.MemoryBudget;
  * @param memoryBudget limits the native memory of the state, for all shards together
  * @param exchangeRetentionBytes heap for the messages that a lagging or restarting replica of another group needs
  * @param historyBufferBytes heap for feed history that is not in the blob store yet
- * @param checkpointBytesPerSecond the rate at which checkpoints are uploaded
+ * @param checkpointBytesPerSecond the highest rate at which checkpoints are uploaded
  */
 public record WorkerConfiguration(
         int threadCount,

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ public final class Checkpointer implements AutoCloseable {
     private final BlobAccess blobs;
     private final CoordinatorClient coordinator;
     private final Source source;
-    private final long bytesPerSecond;
+    private final Supplier<UploadSchedule> schedule;
     private long markedTimestamp;
     private long baseTimestamp;
     private List<CheckpointManifest> baseManifests = List.of();
@@ -135,12 +136,12 @@ public final class Checkpointer implements AutoCloseable {
             BlobAccess blobs,
             CoordinatorClient coordinator,
             Source source,
-            long bytesPerSecond) {
+            Supplier<UploadSchedule> schedule) {
         this.environment = environment;
         this.blobs = blobs;
         this.coordinator = coordinator;
         this.source = source;
-        this.bytesPerSecond = bytesPerSecond;
+        this.schedule = schedule;
     }
 
     /** Returns the timestamp of the newest complete checkpoint that this replica has restored or adopted. */
@@ -190,10 +191,12 @@ public final class Checkpointer implements AutoCloseable {
             attempt.uploads.forEach(ShardUpload::cancel);
             close();
         }
+        UploadSchedule upload = schedule.get();
+        blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
         if (isWriter) {
             attempt = new Attempt(timestamp, catalogChangeTimestamp);
-            attempt.start(markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR * bytesPerSecond : bytesPerSecond);
+            attempt.start(upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1));
         } else {
             source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
         }

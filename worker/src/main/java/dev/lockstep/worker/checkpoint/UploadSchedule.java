@@ -1,0 +1,23 @@
+package dev.lockstep.worker.checkpoint;
+
+import java.time.Duration;
+
+/**
+ * When one group starts to upload its part of a checkpoint, and how fast. All groups at once and at their full rate would
+ * delay the input on the log nodes, so they start one after another and share a total rate.
+ */
+public record UploadSchedule(Duration startDelay, long bytesPerSecond) {
+    private static final long MAX_SPREAD_MILLIS = 8_000;
+    private static final long MAX_GROUP_SPACING_MILLIS = 400;
+    private static final int MIN_FULL_RATE_GROUP_COUNT = 4;
+    private static final int LOG_NODES_PER_FULL_RATE_GROUP = 2;
+
+    /** Returns the schedule of a group that alone could upload {@code maxBytesPerSecond}. */
+    public static UploadSchedule forGroup(int groupIndex, int groupCount, int logNodeCount, long maxBytesPerSecond) {
+        long spreadMillis = Math.min(MAX_SPREAD_MILLIS, MAX_GROUP_SPACING_MILLIS * groupCount);
+        int fullRateGroupCount = Math.max(MIN_FULL_RATE_GROUP_COUNT, logNodeCount / LOG_NODES_PER_FULL_RATE_GROUP);
+        return new UploadSchedule(
+                Duration.ofMillis(spreadMillis * groupIndex / groupCount),
+                Math.ceilDiv(maxBytesPerSecond * Math.min(fullRateGroupCount, groupCount), groupCount));
+    }
+}
