@@ -301,7 +301,12 @@ final class Replica {
         return UploadSchedule.forGroup(
                 groupIndex,
                 layout.getGroupCount(),
-                context.sequencers().getLogClient().getPlacement().getView().members().size(),
+                context.sequencers()
+                        .getLogClient()
+                        .getPlacement()
+                        .getView()
+                        .members()
+                        .size(),
                 context.configuration().checkpointBytesPerSecond());
     }
 

@@ -120,9 +120,9 @@ final class Pacer {
                 ? Math.max(
                         SLACK_INTERVAL_FACTOR * intervalMillis, stepMillis + Math.min(stepMillis / 2, MAX_SLACK_MILLIS))
                 : intervalMillis;
-        long idleMillis = Math.clamp(IDLE_INTERVAL_FACTOR * stepMillis, MIN_IDLE_INTERVAL_MILLIS, MAX_IDLE_INTERVAL_MILLIS);
-        long dueMillis =
-                lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : idleMillis);
+        long idleMillis =
+                Math.clamp(IDLE_INTERVAL_FACTOR * stepMillis, MIN_IDLE_INTERVAL_MILLIS, MAX_IDLE_INTERVAL_MILLIS);
+        long dueMillis = lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : idleMillis);
         if (backlogBytesByTimestamp.isEmpty()) {
             return dueMillis;
         }

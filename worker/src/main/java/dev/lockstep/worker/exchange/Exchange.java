@@ -81,6 +81,11 @@ public final class Exchange {
         links.values().forEach(link -> sendStatus(link, link.getReplicas(), true, null));
     }
 
+    /** Returns whether this group has all shards, so that {@link #exchangeStage} may be skipped. Thread-safe. */
+    public boolean isLocal() {
+        return links.isEmpty();
+    }
+
     public void updateLayout(Layout layout) {
         links.forEach((neighbor, link) -> link.setReplicas(layout.getReplicas(neighbor)));
     }

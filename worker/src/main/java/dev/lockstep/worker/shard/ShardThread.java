@@ -26,7 +26,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that owns one {@link Shard}. Call it on the event loop, where its callbacks also run.
+ * The thread that owns one {@link Shard}. Call it on the event loop, where its callbacks also run, except for the
+ * receiver of a stage's result: that runs on the shard's thread, and may start the next stage from there.
  *
  * <p>Steps have priority. Reads run between steps: without limit while no step waits, and otherwise for a fraction of the
  * last step's duration, so that they never starve. Checkpoint slices also use the waits between the stages of a step.
@@ -237,7 +238,7 @@ public final class ShardThread {
         if (result == null) {
             blockedStage = () -> attemptStage(attempt, receiver);
         } else {
-            runOnEventLoop(() -> receiver.accept(result));
+            receiver.accept(result);
             runDeferredOperators();
         }
         runQueuedReads();
@@ -270,7 +271,8 @@ public final class ShardThread {
         }
     }
 
-    private void runOnEventLoop(Runnable callback) {
+    /** Drops {@code callback} if the shard is closed first. Thread-safe. */
+    void runOnEventLoop(Runnable callback) {
         environment.getScheduler().execute(() -> {
             if (!isClosed) {
                 callback.run();

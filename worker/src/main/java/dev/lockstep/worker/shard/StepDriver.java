@@ -18,18 +18,23 @@ import dev.lockstep.worker.input.InputPrefetcher.Input;
 import dev.lockstep.worker.shard.ShardThread.FinishedStep;
 import dev.lockstep.worker.shard.ShardThread.StageResult;
 import io.micrometer.core.instrument.Timer;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one timestamp at a time on a replica's shards, alternating their stages with exchanges. */
+/**
+ * Runs one timestamp at a time on a replica's shards, alternating their stages with exchanges. Where one group has all shards,
+ * the stages follow each other without the event loop.
+ */
 public final class StepDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepDriver.class);
 
@@ -44,88 +49,78 @@ public final class StepDriver {
     private final MovingAverage activeMicros = new MovingAverage();
     private @Nullable Step step;
 
+    /** One thread at a time advances a step: the shard that ends a stage last, or the event loop that it hands over to. */
     private final class Step {
         final TimestampRecord record;
-        final Map<Integer, StageResult> results = new TreeMap<>();
-        final long startMillis = clock.getWallMillis();
-
-        /** The durations of the stages and, between them, of the exchanges. */
-        final LongArrayList phaseMicros = new LongArrayList();
-
-        long phaseStartNanos = clock.getNanos();
+        final StageResult[] results = new StageResult[threads.size()];
+        final AtomicInteger resultCount = new AtomicInteger();
+        final StepTrace trace = new StepTrace(clock);
         int stage;
 
         Step(TimestampRecord record) {
             this.record = record;
         }
 
+        /** Runs on the shard's thread. */
         void handleResult(int threadIndex, StageResult result) {
-            results.put(threadIndex, result);
-            if (results.size() < threads.size()) {
+            results[threadIndex] = result;
+            if (resultCount.incrementAndGet() < results.length) {
                 return;
             }
-            List<StageResult> stageResults = List.copyOf(results.values());
-            results.clear();
-            endPhase();
-            if (result.finishedStep() != null) {
-                finishStep(stageResults);
-                return;
-            }
+            resultCount.set(0);
+            trace.endStage();
             List<byte[][]> outboxes =
-                    stageResults.stream().map(StageResult::outbox).toList();
-            exchange.exchangeStage(record.timestamp(), stage++, outboxes, parcels -> {
-                endPhase();
-                runStage(parcels);
-                if (stage == 1) {
-                    progress.handleFirstExchange(record.timestamp());
-                }
-            });
-        }
-
-        private void endPhase() {
-            long nowNanos = clock.getNanos();
-            phaseMicros.add((nowNanos - phaseStartNanos) / 1_000);
-            phaseStartNanos = nowNanos;
-        }
-
-        private long sumAlternatePhases(int firstIndex) {
-            long micros = 0;
-            for (int index = firstIndex; index < phaseMicros.size(); index += 2) {
-                micros += phaseMicros.getLong(index);
+                    Arrays.stream(results).map(StageResult::outbox).toList();
+            if (result.finishedStep() != null) {
+                runOnEventLoop(this::finishStep);
+            } else if (exchange.isLocal()) {
+                startNextStage(
+                        shard -> outboxes.stream().map(outbox -> outbox[shard]).filter(Objects::nonNull));
+            } else {
+                runOnEventLoop(() -> exchange.exchangeStage(record.timestamp(), stage, outboxes, this::handleParcels));
             }
-            return micros;
         }
 
-        private void runStage(List<Parcel> parcels) {
+        private void handleParcels(List<Parcel> parcels) {
+            startNextStage(shard -> parcels.stream()
+                    .filter(parcel -> parcel.destinationShard() == shard)
+                    .map(Parcel::payload));
+        }
+
+        private void startNextStage(IntFunction<Stream<byte[]>> inboxByShard) {
+            trace.endExchange();
+            int nextStage = ++stage;
+            if (nextStage == 1) {
+                runOnEventLoop(() -> progress.handleFirstExchange(record.timestamp()));
+            }
             for (int index = 0; index < threads.size(); index++) {
                 int threadIndex = index;
-                List<byte[]> inbox = parcels.stream()
-                        .filter(parcel -> parcel.destinationShard() == firstShard + threadIndex)
-                        .map(Parcel::payload)
-                        .toList();
-                threads.get(index).runStage(stage, inbox, result -> handleResult(threadIndex, result));
+                List<byte[]> inbox = inboxByShard.apply(firstShard + index).toList();
+                threads.get(index).runStage(nextStage, inbox, result -> handleResult(threadIndex, result));
             }
         }
 
-        private void finishStep(List<StageResult> stageResults) {
-            long computeMicros = sumAlternatePhases(0);
-            computeTimer.record(computeMicros, TimeUnit.MICROSECONDS);
-            exchangeTimer.record(sumAlternatePhases(1), TimeUnit.MICROSECONDS);
-            activeMicros.add(computeMicros);
+        private void finishStep() {
+            computeTimer.record(trace.getComputeMicros(), TimeUnit.MICROSECONDS);
+            exchangeTimer.record(trace.getExchangeMicros(), TimeUnit.MICROSECONDS);
+            activeMicros.add(trace.getComputeMicros());
             LOGGER.debug(
-                    "Finished timestamp={}: startMillis={}, entryCount={}, phaseMicros={}",
+                    "Finished timestamp={}: entryCount={}, {}",
                     record.timestamp(),
-                    startMillis,
                     record.entries().size(),
-                    phaseMicros);
+                    trace);
             step = null;
             progress.handleStepEnd(record.timestamp());
             exchange.completeTimestamp(record.timestamp());
             listener.accept(
                     record,
-                    stageResults.stream()
+                    Arrays.stream(results)
                             .map(result -> requireNonNull(result.finishedStep()))
                             .toList());
+        }
+
+        private void runOnEventLoop(Runnable task) {
+            threads.getFirst().runOnEventLoop(task);
         }
     }
 
