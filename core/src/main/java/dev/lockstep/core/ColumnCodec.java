@@ -39,8 +39,14 @@ public final class ColumnCodec {
     private byte[] codes = new byte[0];
     private long[] inlineWords = new long[0];
 
-    /** Returns the bytes per word if the encoding is a header followed by that many for each, or {@link #VARIABLE_SIZE}. */
-    public int encode(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+    public void encode(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+        if (tryEncodeFixedSize(words, offset, count, pool, writer) == VARIABLE_SIZE) {
+            encodeExceptions(words, offset, count, pool, writer);
+        }
+    }
+
+    /** Writes a header followed by the same number of bytes for each word, and returns that number; or writes nothing and returns {@link #VARIABLE_SIZE}. */
+    public int tryEncodeFixedSize(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
         if (count == 0) {
             return 0;
         }
@@ -55,11 +61,7 @@ public final class ColumnCodec {
         if (isWide && count >= MIN_DICTIONARY_ROW_COUNT && tryEncodeDictionary(words, offset, count, pool, writer)) {
             return 1;
         }
-        if (isInline) {
-            return encodePacked(words, offset, count, minimum, maximum, writer);
-        }
-        encodeExceptions(words, offset, count, pool, writer);
-        return VARIABLE_SIZE;
+        return isInline ? encodePacked(words, offset, count, minimum, maximum, writer) : VARIABLE_SIZE;
     }
 
     public void decode(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {
@@ -222,7 +224,8 @@ public final class ColumnCodec {
         }
     }
 
-    private void encodeExceptions(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
+    /** As {@link #encode}, for at least one word of a column that is known to have many distinct special words. */
+    public void encodeExceptions(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
         if (inlineWords.length < count) {
             inlineWords = new long[count + count / 2];
         }

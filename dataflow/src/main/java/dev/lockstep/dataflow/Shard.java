@@ -30,6 +30,7 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Shard implements AutoCloseable {
     private final StateStore store;
     private final ErrorCounts errors;
     private final OperatorTimer timer = new OperatorTimer();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final BaseTables tables;
     private final ShardReader reader;
     private final Outboxes outboxes;
@@ -149,6 +151,7 @@ public final class Shard implements AutoCloseable {
         checkState(stage == nextStage && stage < stageCount, "stage=%s is not the next stage, %s", stage, nextStage);
         nextStage++;
         Outbox outbox = outboxes.getOutbox(stage);
+        inbox.forEach(prefetcher::prefetchArray);
         for (byte[] payload : inbox) {
             for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
                 receiveSection(Section.readFrom(sections));

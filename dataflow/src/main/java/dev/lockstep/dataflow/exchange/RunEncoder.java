@@ -13,6 +13,9 @@ final class RunEncoder {
     /** A run that is shorter than its column's header by this factor is encoded on its own instead. */
     private static final int MAX_HEADER_BYTES_PER_ROW = 4;
 
+    /** The word size of a column whose runs are too short to gain from one encoding. */
+    private static final int SHORT_RUNS = -2;
+
     private final ColumnCodec codec = new ColumnCodec();
     private final ByteWriter encoded = new ByteWriter();
     private final ValuePool pool;
@@ -38,8 +41,8 @@ final class RunEncoder {
         for (int column = 0; column <= rows.getColumnCount(); column++) {
             layout[3 * column] = encoded.getSize();
             int wordBytes = count < 4 * runCount
-                    ? ColumnCodec.VARIABLE_SIZE
-                    : codec.encode(getWords(column), 0, count, pool, encoded);
+                    ? SHORT_RUNS
+                    : codec.tryEncodeFixedSize(getWords(column), 0, count, pool, encoded);
             layout[3 * column + 1] = encoded.getSize() - count * wordBytes;
             layout[3 * column + 2] = wordBytes;
         }
@@ -51,8 +54,9 @@ final class RunEncoder {
             int headerOffset = layout[3 * column];
             int wordsOffset = layout[3 * column + 1];
             int wordBytes = layout[3 * column + 2];
-            if (wordBytes == ColumnCodec.VARIABLE_SIZE
-                    || wordsOffset - headerOffset > MAX_HEADER_BYTES_PER_ROW * count) {
+            if (wordBytes == ColumnCodec.VARIABLE_SIZE) {
+                codec.encodeExceptions(getWords(column), from, count, pool, writer);
+            } else if (wordBytes == SHORT_RUNS || wordsOffset - headerOffset > MAX_HEADER_BYTES_PER_ROW * count) {
                 codec.encode(getWords(column), from, count, pool, writer);
             } else {
                 writer.writeRaw(encoded.getArray(), headerOffset, wordsOffset - headerOffset)

@@ -1,12 +1,12 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
-import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.plan.catalog.Catalog;
@@ -40,6 +40,8 @@ public final class BaseTables {
     /** Small shares are merged up to this many changes, so that probes and chunks are batched at any shard count. */
     private static final int TARGET_PENDING_COUNT = 4096;
 
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
+
     private final StateStore store;
     private final ValuePool pool;
     private final int shardIndex;
@@ -50,10 +52,10 @@ public final class BaseTables {
     private final MissedUpdates missedUpdates;
     private final ChangeRouter router;
     private final ColumnCodec codec = new ColumnCodec();
-    private final ChangeList decoded = new ChangeList();
+
     private final ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
-    private boolean hasOwnKeylessEdit;
+    private ByteWriter ownShares = new ByteWriter();
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, Runnable loader) {}
@@ -65,7 +67,7 @@ public final class BaseTables {
         this.shardCount = shardCount;
         missedUpdatesTable = new KeylessTable(store, TableDefinition.MISSED_UPDATES);
         missedUpdates = new MissedUpdates(pool);
-        router = new ChangeRouter(pool, shardIndex, shardCount, tables::get);
+        router = new ChangeRouter(shardCount, tables::get);
         tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdatesTable);
     }
 
@@ -108,27 +110,17 @@ public final class BaseTables {
             shares.add(new Share(order, () -> segment.appendTo(pending, codec, pool)));
             return;
         }
-        decoded.clear();
-        int[] transactionStarts = segment.appendTo(decoded, codec, pool);
-        router.split(decoded, transactionStarts[skipCount], shardIndex, (changes, shard) -> {
-            if (shard == shardIndex) {
-                hasOwnKeylessEdit |= editsKeylessTable(changes);
-                shares.add(new Share(order, () -> pending.appendAll(changes)));
-            } else {
-                writeShare(order, changes, writerByShard.apply(shard));
-            }
-        });
+        router.split(
+                order,
+                segment,
+                skipCount,
+                shardIndex,
+                shard -> shard == shardIndex ? ownShares : writerByShard.apply(shard));
     }
 
     /** Keeps this shard's changes of a segment that all shards decode; its keyless inserts belong to {@code homeShard}. */
     public void keepOwnChanges(long order, ChangeSegment segment, int skipCount, int homeShard) {
-        decoded.clear();
-        int[] transactionStarts = segment.appendTo(decoded, codec, pool);
-        router.split(decoded, transactionStarts[skipCount], homeShard, (changes, shard) -> {
-            if (shard == shardIndex) {
-                shares.add(new Share(order, () -> pending.appendAll(changes)));
-            }
-        });
+        router.split(order, segment, skipCount, homeShard, shard -> shard == shardIndex ? ownShares : null);
     }
 
     /** Consumes the rest of {@code reader}, whose array must stay unchanged until {@link #apply} returns. */
@@ -152,8 +144,8 @@ public final class BaseTables {
      * @param inbox what {@link #receive} is about to get; it is consumed
      */
     public boolean needsMissingRows(List<ByteReader> inbox) {
-        boolean hasEdit = hasOwnKeylessEdit;
-        for (ByteReader reader : inbox) {
+        boolean hasEdit = false;
+        for (ByteReader reader : Iterables.concat(inbox, List.of(readOwnShares()))) {
             while (reader.hasRemaining()) {
                 reader.readVarint();
                 hasEdit |= reader.readBoolean();
@@ -168,6 +160,7 @@ public final class BaseTables {
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
     public void apply(Consumer<TableDelta> consumer) {
         ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates);
+        receive(readOwnShares());
         shares.sort(Comparator.comparingLong(Share::order));
         for (Share share : shares) {
             share.loader().run();
@@ -176,7 +169,8 @@ public final class BaseTables {
             }
         }
         shares.clear();
-        hasOwnKeylessEdit = false;
+        ownShares = ownShares.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter() : ownShares;
+        ownShares.clear();
         if (pending.getChangeCount() > 0) {
             applyPending(context);
         }
@@ -187,28 +181,12 @@ public final class BaseTables {
         return tables.values().stream().filter(KeylessTable.class::isInstance).map(KeylessTable.class::cast);
     }
 
-    private boolean editsKeylessTable(ChangeList changes) {
-        for (ChangeList.Group group : changes.getGroups()) {
-            if (group.shape().getKind().isBroadcast()
-                    && !group.words().isEmpty()
-                    && tables.get(group.shape().getTableId()) instanceof KeylessTable) {
-                return true;
-            }
-        }
-        return false;
+    private ByteReader readOwnShares() {
+        return new ByteReader(ownShares.getArray(), 0, ownShares.getSize());
     }
 
     private BaseTable createTable(TableDefinition definition) {
         return definition.hasPrimaryKey() ? new KeyedTable(store, definition) : new KeylessTable(store, definition);
-    }
-
-    private void writeShare(long order, ChangeList changes, ByteWriter writer) {
-        int start = writer.writeVarint(order)
-                .writeBoolean(editsKeylessTable(changes))
-                .writeInt(0)
-                .getSize();
-        changes.encode(codec, pool, writer);
-        LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
     }
 
     /**

@@ -1,16 +1,19 @@
 package dev.lockstep.dataflow.table;
 
 import dev.lockstep.change.ChangeList;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.ValuePool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a list of changes by shard, keeping their order. A change with a key goes to the shard that owns the key, an
+ * Splits the changes of a segment by shard, keeping their order. A change with a key goes to the shard that owns the key, an
  * insert into a keyless table stays, and a change with a predicate goes to every shard. Changes of a table that was
  * dropped after they were validated go nowhere.
  */
@@ -18,17 +21,19 @@ final class ChangeRouter {
     private static final int ALL_SHARDS = -1;
     private static final int NO_SHARD = -2;
 
-    private final ValuePool pool;
-    private final int shardIndex;
+    /** Most values only pass through, so they stay out of the shard's large pool, where each would miss the cache. */
+    private final ValuePool pool = new ValuePool();
+
+    private final ColumnCodec codec = new ColumnCodec();
+    private final ChangeList source = new ChangeList();
     private final IntFunction<@Nullable BaseTable> tableById;
     private final int shardCount;
     private final IntArrayList[] changeIndexesByShard;
     private final IntArrayList usedShards = new IntArrayList();
-    private final ChangeList remoteChanges = new ChangeList();
+    private final ChangeList share = new ChangeList();
 
-    ChangeRouter(ValuePool pool, int shardIndex, int shardCount, IntFunction<@Nullable BaseTable> tableById) {
-        this.pool = pool;
-        this.shardIndex = shardIndex;
+    ChangeRouter(int shardCount, IntFunction<@Nullable BaseTable> tableById) {
+
         this.shardCount = shardCount;
         this.tableById = tableById;
         changeIndexesByShard = new IntArrayList[shardCount];
@@ -36,13 +41,58 @@ final class ChangeRouter {
     }
 
     /**
-     * Passes each shard that gets any of the changes from {@code firstChange} on its share. The consumer may keep this
-     * shard's list; the others are reused. Inserts into keyless tables go to {@code homeShard}.
+     * Appends each shard's share of a segment, less its first {@code skipCount} transactions, to that shard's writer.
+     *
+     * @param homeShard gets the inserts into keyless tables
+     * @param writerByShard is asked only for shards that get any changes, and returns null to discard them
      */
-    void split(ChangeList source, int firstChange, int homeShard, ObjIntConsumer<ChangeList> consumer) {
+    void split(
+            long order,
+            ChangeSegment segment,
+            int skipCount,
+            int homeShard,
+            IntFunction<@Nullable ByteWriter> writerByShard) {
+        int firstChange = segment.appendTo(source, codec, pool)[skipCount];
+        int[] rows = source.computeRows();
+        assignChanges(rows, firstChange, homeShard);
+        for (int shard : usedShards) {
+            IntArrayList indexes = changeIndexesByShard[shard];
+            ByteWriter writer = writerByShard.apply(shard);
+            if (writer != null) {
+                share.appendSelection(source, rows, indexes.elements(), indexes.size());
+                writeShare(order, writer);
+                share.clear();
+            }
+            indexes.clear();
+        }
+        usedShards.clear();
+        source.clear();
+        pool.sweep();
+    }
+
+    private void writeShare(long order, ByteWriter writer) {
+        int start = writer.writeVarint(order)
+                .writeBoolean(editsKeylessTable())
+                .writeInt(0)
+                .getSize();
+        share.encode(codec, pool, writer);
+        LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
+    }
+
+    private boolean editsKeylessTable() {
+        for (ChangeList.Group group : share.getGroups()) {
+            if (group.shape().getKind().isBroadcast()
+                    && !group.words().isEmpty()
+                    && tableById.apply(group.shape().getTableId()) instanceof KeylessTable) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void assignChanges(int[] rows, int firstChange, int homeShard) {
         int[][] shardsByGroup = new int[source.getGroups().size()][];
         Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index), homeShard));
-        int[] rows = source.computeRows();
         for (int index = firstChange; index < rows.length; index++) {
             int shard = shardsByGroup[source.getGroupIndex(index)][rows[index]];
             if (shard >= 0) {
@@ -53,15 +103,6 @@ final class ChangeRouter {
                 }
             }
         }
-        for (int shard : usedShards) {
-            IntArrayList indexes = changeIndexesByShard[shard];
-            ChangeList changes = shard == shardIndex ? new ChangeList() : remoteChanges;
-            changes.appendSelection(source, rows, indexes.elements(), indexes.size());
-            consumer.accept(changes, shard);
-            remoteChanges.clear();
-            indexes.clear();
-        }
-        usedShards.clear();
     }
 
     private void assignChange(int changeIndex, int shard) {
@@ -79,7 +120,7 @@ final class ChangeRouter {
         } else if (group.shape().getKind().isBroadcast()) {
             Arrays.fill(shards, ALL_SHARDS);
         } else if (table instanceof KeyedTable keyedTable) {
-            long[][] keyColumns = keyedTable.prepareKeyColumns(group);
+            long[][] keyColumns = keyedTable.prepareKeyColumns(group, pool);
             for (int row = 0; row < shards.length; row++) {
                 long hash = Hashing.SEED;
                 for (long[] column : keyColumns) {

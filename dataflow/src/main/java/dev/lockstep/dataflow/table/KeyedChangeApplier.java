@@ -257,7 +257,7 @@ final class KeyedChangeApplier {
         return new PreparedGroup(
                 group,
                 kind,
-                kind.isBroadcast() ? new long[0][] : table.prepareKeyColumns(group),
+                kind.isBroadcast() ? new long[0][] : table.prepareKeyColumns(group, table.getPool()),
                 toStoredColumns(shape.getSetColumns()),
                 toStoredColumns(shape.getAddColumns()),
                 adders,

@@ -28,7 +28,7 @@ public final class KeyedTable extends BaseTable {
     private final RowTable rows;
     private final int[] tableColumnByStored;
     private final int[] storedColumnByTable;
-    private final Map<Integer, Evaluator> normalizerByKeyIndex = new HashMap<>();
+    private final Map<Integer, Expression> normalizerByKeyIndex = new HashMap<>();
     private final KeyedRowWriter writer;
     private final KeyedChangeApplier applier;
 
@@ -50,7 +50,7 @@ public final class KeyedTable extends BaseTable {
                     0, definition.columns().get(key[index]).type());
             Expression normalized = Calls.normalizeKey(column);
             if (!normalized.equals(column)) {
-                normalizerByKeyIndex.put(index, Evaluator.create(normalized, store.getPool()));
+                normalizerByKeyIndex.put(index, normalized);
             }
         }
         writer = new KeyedRowWriter(this);
@@ -116,11 +116,12 @@ public final class KeyedTable extends BaseTable {
     }
 
     /** Returns the key columns of a group of changes that name a key, after normalizing them in place. */
-    long[][] prepareKeyColumns(ChangeList.Group group) {
+    long[][] prepareKeyColumns(ChangeList.Group group, ValuePool groupPool) {
         boolean isInsert = group.shape().getKind().isInsert();
         long[][] keyColumns = new long[rows.getLayout().keyWidth()][];
         Arrays.setAll(keyColumns, index -> group.words().getColumn(isInsert ? tableColumnByStored[index] : index));
-        normalizerByKeyIndex.forEach((index, normalizer) -> {
+        normalizerByKeyIndex.forEach((index, expression) -> {
+            Evaluator normalizer = Evaluator.create(expression, groupPool);
             for (int row = 0; row < group.words().getRowCount(); row++) {
                 keyColumns[index][row] = normalizer.evaluate(new long[] {keyColumns[index][row]});
             }

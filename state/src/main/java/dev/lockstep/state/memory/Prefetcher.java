@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Prefetcher {
     public static final int CACHE_LINE_BYTES = 64;
 
+    private static final int MAX_ARRAY_BYTES = 1 << 16;
+
     /** The arguments are rdi = addresses, esi = count > 0, and rdx = the offset of each range's last word. */
     private static final String RANGE_LOOP = "488b07" // range: mov rax, [rdi]
             + "31c9" //        xor ecx, ecx
@@ -86,6 +88,15 @@ public final class Prefetcher {
                 checksum += array[indexes[index]];
             }
         }
+    }
+
+    /** Loads the start of {@code bytes}, as far as it fits in a part of the second-level cache. */
+    public void prefetchArray(byte[] bytes) {
+        long sum = 0;
+        for (int index = 0; index < Math.min(bytes.length, MAX_ARRAY_BYTES); index += CACHE_LINE_BYTES) {
+            sum += bytes[index];
+        }
+        checksum += sum;
     }
 
     /** Loads the word at {@code offset} from each of the first {@code count} addresses, which also pages it in. */
