@@ -55,6 +55,15 @@ public final class Words {
         return signs < 0;
     }
 
+    /** Returns whether one of the first {@code count} words is NULL or an error, in a loop that vectorizes. */
+    public static boolean containsNullOrError(long[] words, int count) {
+        long signs = 0;
+        for (int index = 0; index < count; index++) {
+            signs |= ((words[index] ^ NULL) >>> ERROR_ID_BITS) - 1;
+        }
+        return signs < 0;
+    }
+
     public static boolean isNullOrError(long word) {
         return word < NULL + ERROR_ID_LIMIT;
     }

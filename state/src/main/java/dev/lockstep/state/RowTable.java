@@ -9,6 +9,7 @@ import dev.lockstep.state.index.GroupIndex;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowStorage;
+import dev.lockstep.state.index.SmallKeyCache;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +41,7 @@ public final class RowTable {
     private final KeyIndex index;
     private final ChangeTracker tracker;
     private final @Nullable GroupIndex groups;
+    private final @Nullable SmallKeyCache smallKeys;
     private @Nullable UndoLog undoLog;
     private int releasedRowLimit;
 
@@ -64,6 +66,7 @@ public final class RowTable {
                         linkColumn)
                 : null;
         tracker = new ChangeTracker(storage, pool, layout.keyWidth());
+        smallKeys = layout.keyWidth() == 1 ? new SmallKeyCache() : null;
     }
 
     public String getName() {
@@ -104,6 +107,9 @@ public final class RowTable {
 
     /** Inserts whole rows, whose keys must be distinct and absent, before the first step and the first checkpoint mark. */
     public void loadRows(long[][] columns, int count) {
+        if (smallKeys != null) {
+            smallKeys.clear();
+        }
         int[] rows = buffers.insertedRows;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int blockSize = Math.min(KeyIndex.BLOCK_SIZE, count - from);
@@ -144,7 +150,9 @@ public final class RowTable {
 
     /** Sets the first {@code count} of {@code rows} to the rows of the keys, or {@link #ABSENT}. */
     public void findAll(long[][] keyColumns, int count, int[] rows) {
-        index.findAll(keyColumns, count, rows);
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            findBlock(keyColumns, from, Math.min(count, from + KeyIndex.BLOCK_SIZE), rows);
+        }
     }
 
     /**
@@ -157,7 +165,7 @@ public final class RowTable {
         int absentCount = 0;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
-            absentCount += index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
+            absentCount += findBlock(keyColumns, from, to, rows);
             for (int target = 0; target < columns.length; target++) {
                 Memory.gatherWords(buffers.addresses, to - from, columns[target], targets[target], from);
             }
@@ -169,7 +177,7 @@ public final class RowTable {
     public void findAllForUpdate(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
-            index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
+            findBlock(keyColumns, from, to, rows);
             tracker.prefetchFlags(rows, from, to, buffers);
         }
     }
@@ -178,15 +186,21 @@ public final class RowTable {
     public void findOrInsertAll(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
-            int[] hashes = index.hashBlock(keyColumns, from, to);
             int oldRowCount = getRowCount();
             if (isLoading) {
+                int[] hashes = index.hashBlock(keyColumns, from, to);
                 index.getSlots().prefetchSlots(hashes, to - from, buffers);
                 Arrays.fill(rows, from, to, ABSENT);
-            }
-            if (isLoading || index.findBlock(keyColumns, from, to, hashes, rows) > 0) {
                 insertAbsent(keyColumns, from, to, hashes, rows);
+            } else if (findBlock(keyColumns, from, to, rows) > 0) {
+                insertAbsent(
+                        keyColumns,
+                        from,
+                        to,
+                        smallKeys == null ? buffers.hashes : index.hashBlock(keyColumns, from, to),
+                        rows);
             }
+
             isLoading = getRowCount() - oldRowCount == KeyIndex.BLOCK_SIZE;
             tracker.prefetchFlags(rows, from, to, buffers);
         }
@@ -394,6 +408,26 @@ public final class RowTable {
         storage.free();
     }
 
+    /** Like {@link KeyIndex#findBlock}. Without a cache of small keys, it leaves the keys' hashes in the shared buffer. */
+    private int findBlock(long[][] keyColumns, int from, int to, int[] rows) {
+        if (smallKeys != null && smallKeys.tryFindAll(keyColumns[0], from, to, rows)) {
+            storage.cacheRows(rows, from, to, buffers);
+            storage.prefetchRows(rows, from, to, buffers);
+            return KeyIndex.countAbsent(rows, from, to);
+        }
+        int absentCount = index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
+        if (smallKeys != null) {
+            smallKeys.putAll(keyColumns[0], from, to, rows);
+        }
+        return absentCount;
+    }
+
+    private void invalidateSmallKey(int row) {
+        if (smallKeys != null) {
+            smallKeys.invalidate(get(row, 0));
+        }
+    }
+
     private void insertAbsent(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
         int insertedCount = 0;
         for (int rowIndex = from; rowIndex < to; rowIndex++) {
@@ -419,6 +453,7 @@ public final class RowTable {
             Memory.putWord(address, column, key[column]);
             pool.retain(key[column]);
         }
+        invalidateSmallKey(row);
         tracker.markInserted(row);
         if (undoLog != null) {
             undoLog.logInsert(row);
@@ -428,6 +463,7 @@ public final class RowTable {
 
     private void destroyRow(int row, int hash) {
         index.getSlots().remove(hash, row);
+        invalidateSmallKey(row);
         tracker.markRemoved(row);
         if (undoLog != null) {
             undoLog.logRemove(row, storage.getAddress(row));

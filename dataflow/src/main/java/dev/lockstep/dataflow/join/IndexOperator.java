@@ -24,7 +24,7 @@ public final class IndexOperator extends StreamOperator {
         StreamShape shape = context.getInputShape(0);
         keyColumns = Ints.toArray(index.keyColumns());
         rows = new UniqueTable(context, "rows", shape, keyColumns, UnaryOperator.identity());
-        delta = context.createAccumulator(shape.valueCount(), 0);
+        delta = context.createAccumulator(shape);
     }
 
     UniqueTable getRows() {

@@ -60,9 +60,8 @@ public final class LookupJoin extends JoinOperator {
         this.left = leftTable != null
                 ? new TableSide(leftTable.table(), leftTable.columns(), scratch)
                 : createLeftSide(plan, join, shape);
-        this.leftDelta = left instanceof DerivedSide || shape.uniqueKey() == null
-                ? null
-                : context.createAccumulator(leftCount, 0);
+        this.leftDelta =
+                left instanceof DerivedSide || shape.uniqueKey() == null ? null : context.createAccumulator(shape);
         this.right = rightTable;
         BitSet residualColumns = Expressions.getReferencedColumns(join.residual());
         this.neededRightColumns = IntStream.range(0, rightCount)

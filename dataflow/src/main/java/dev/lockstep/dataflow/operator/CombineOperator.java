@@ -156,10 +156,8 @@ public final class CombineOperator extends StreamOperator {
 
     private Batch mergeUpdates(Batch rows) {
         int count = rows.getRowCount() / 2;
-        long[][] columns = new long[rows.getColumnCount()][];
-        for (int column = 0; column < keyCount; column++) {
-            columns[column] = Updates.selectNewWords(rows.getColumn(column), count, scratch);
-        }
+        long[][] columns = Arrays.copyOf(Updates.selectNewKeys(rows, keyCount, scratch), rows.getColumnCount());
+
         for (int column = keyCount; column < columns.length; column++) {
             columns[column] = scratch.allocateColumn();
             Sums.addPairs(rows.getColumn(column), count, columns[column], pool);

@@ -1,12 +1,13 @@
 package dev.lockstep.dataflow.operator;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Words;
-import dev.lockstep.dataflow.codegen.FilterLoop;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
-import dev.lockstep.dataflow.runtime.GeneratedLoop;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.Sums;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
@@ -14,24 +15,30 @@ import java.util.List;
 /** dOut = the rows of dIn for which the predicate is true. */
 public final class FilterOperator extends StreamOperator {
     private final ColumnEvaluator predicate;
-    private final GeneratedLoop<FilterLoop> generated;
+
     private final boolean keepErrors;
 
     public FilterOperator(OperatorContext context, Operator.Filter filter) {
         super(context);
         predicate = new ColumnEvaluator(List.of(Expressions.rejectNullConjuncts(filter.predicate())), context);
-        generated = new GeneratedLoop<>(context, constants -> FilterLoop.compile(filter.predicate(), constants));
+
         keepErrors = filter.keepErrors();
     }
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
+        long[] results = predicate.evaluate(rows)[0];
+        int rowCount = rows.getRowCount();
         int[] selection = scratch.allocateIndexes();
-        FilterLoop loop = generated.getLoop(rows.getRowCount());
-        int count = loop == null ? -1 : loop.selectRows(rows, selection, generated.getConstants(), pool);
-        if (count < 0) {
-            count = selectRows(rows, selection);
+        int count;
+        if (!Handles.areInline(results, 0, rowCount)) {
+            count = selectRows(rows, results, selection);
+        } else if (Sums.containsZero(results, rowCount)) {
+            count = Scratch.listNonzeroRows(results, rowCount, selection);
+        } else {
+            count = rowCount;
         }
+
         if (count > 0) {
             emit(count == rows.getRowCount() ? rows : gatherReadColumns(rows, selection, count));
         }
@@ -56,9 +63,8 @@ public final class FilterOperator extends StreamOperator {
         return false;
     }
 
-    /** The general path, which handles errors. */
-    private int selectRows(Batch rows, int[] selection) {
-        long[] results = predicate.evaluate(rows)[0];
+    /** The general path, which handles NULL and errors. */
+    private int selectRows(Batch rows, long[] results, int[] selection) {
         int count = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
             long result = results[row];

@@ -54,7 +54,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         int width = shape.valueCount();
         state = new Arrangement(context, "rows", shape, partitionColumns, false);
         delta = new Batch(width);
-        input = context.createAccumulator(width, 0);
+        input = context.createAccumulator(shape);
         partitionKeys = new KeyTable(partitionColumns.length, 0, scratch);
         output = context.createAccumulator(context.getNode().valueTypes().size(), 0);
     }

@@ -1,66 +1,108 @@
 package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.codegen.Kernel;
 import dev.lockstep.expression.codegen.KernelCompiler;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates expressions over a chunk, one output column each. A column reference costs nothing. The other expressions
- * are interpreted until they have seen enough rows to repay compiling them, so that short queries start at once.
+ * Evaluates expressions over a chunk, one output column each. A column reference costs nothing, and a simple predicate is
+ * a {@link VectorFunction}. Anything else is interpreted until it has seen enough rows to repay compiling it, so that short
+ * queries start at once and idle views cost no compilation.
  */
 public final class ColumnEvaluator {
-    private static final int COMPUTED = -1;
+    private static final int COMPILE_THRESHOLD_ROWS = Integer.getInteger("lockstep.compileThresholdRows", 1024);
 
     private final OperatorContext context;
     private final Scratch scratch;
-    private final int[] inputColumns;
-    private final List<Expression> computed = new ArrayList<>();
     private final Batch noErrors = new Batch(1);
-    private Kernel kernel;
-    private long interpretedRowCount;
+
+    /** By distinct expression: its fast path, if it has one. */
+    private final @Nullable VectorFunction[] functions;
+
+    /** By output column, the index of its expression among the distinct ones. */
+    private final int[] distinctIndexes;
+
+    private final RowKernel otherExpressions;
+    private final RowKernel allExpressions;
+
+    /** Computes some of the distinct expressions row by row. */
+    private final class RowKernel {
+        private final int[] indexes;
+        private final List<Expression> expressions;
+        private @Nullable Kernel kernel;
+        private long interpretedRowCount;
+
+        RowKernel(List<Expression> distinct, IntPredicate isIncluded) {
+            indexes = IntStream.range(0, distinct.size()).filter(isIncluded).toArray();
+            expressions = Arrays.stream(indexes).mapToObj(distinct::get).toList();
+        }
+
+        void computeColumns(Batch rows, long[][] columns) {
+            if (indexes.length > 0) {
+                Batch output = scratch.allocateBatch(indexes.length);
+                getKernel(rows.getRowCount()).apply(rows, output, noErrors);
+                for (int index = 0; index < indexes.length; index++) {
+                    columns[indexes[index]] = output.getColumn(index);
+                }
+            }
+        }
+
+        private Kernel getKernel(int rowCount) {
+            ValuePool pool = context.getShard().getPool();
+            if (kernel == null) {
+                kernel = KernelCompiler.interpret(Expressions.TRUE, expressions, pool);
+            }
+            if (interpretedRowCount < COMPILE_THRESHOLD_ROWS) {
+                interpretedRowCount += rowCount;
+                if (interpretedRowCount >= COMPILE_THRESHOLD_ROWS) {
+                    kernel = KernelCompiler.compile(Expressions.TRUE, expressions, pool);
+                    context.addCleanup(kernel::close);
+                }
+            }
+            return kernel;
+        }
+    }
 
     public ColumnEvaluator(List<Expression> expressions, OperatorContext context) {
         this.context = context;
         this.scratch = context.getShard().scratch();
-        inputColumns = new int[expressions.size()];
-        for (int index = 0; index < inputColumns.length; index++) {
-            if (expressions.get(index) instanceof Expression.ColumnReference column) {
-                inputColumns[index] = column.index();
-            } else {
-                inputColumns[index] = COMPUTED;
-                computed.add(expressions.get(index));
-            }
+        List<Expression> distinct = expressions.stream().distinct().toList();
+        distinctIndexes = expressions.stream().mapToInt(distinct::indexOf).toArray();
+        functions = new VectorFunction[distinct.size()];
+        for (int index = 0; index < functions.length; index++) {
+            functions[index] = VectorFunction.tryCreate(
+                    distinct.get(index), context.getShard().getPool());
         }
-        kernel = KernelCompiler.interpret(
-                Expressions.TRUE, computed, context.getShard().getPool());
+        otherExpressions = new RowKernel(distinct, index -> functions[index] == null);
+        allExpressions = new RowKernel(distinct, index -> !(distinct.get(index) instanceof Expression.ColumnReference));
     }
 
     /** Returns the columns, which are those of {@code rows} or scratch arrays. */
     public long[][] evaluate(Batch rows) {
-        Batch output = computed.isEmpty() ? rows : computeColumns(rows);
-        long[][] columns = new long[inputColumns.length][];
-        for (int index = 0, computedIndex = 0; index < columns.length; index++) {
-            int column = inputColumns[index];
-            columns[index] = column == COMPUTED ? output.getColumn(computedIndex++) : rows.getColumn(column);
-        }
-        return columns;
-    }
-
-    private Batch computeColumns(Batch rows) {
-        if (interpretedRowCount < GeneratedLoop.COMPILE_THRESHOLD_ROWS) {
-            interpretedRowCount += rows.getRowCount();
-            if (interpretedRowCount >= GeneratedLoop.COMPILE_THRESHOLD_ROWS) {
-                kernel = KernelCompiler.compile(
-                        Expressions.TRUE, computed, context.getShard().getPool());
-                context.addCleanup(kernel::close);
+        long[][] results = new long[functions.length][];
+        boolean hasGivenUp = false;
+        for (int index = 0; index < functions.length; index++) {
+            VectorFunction function = functions[index];
+            long[] words = function == null ? null : function.tryEvaluate(rows, scratch);
+            if (words != null) {
+                results[index] = words;
+            } else {
+                hasGivenUp |= function != null;
             }
         }
-        Batch output = scratch.allocateBatch(computed.size());
-        kernel.apply(rows, output, noErrors);
-        return output;
+        (hasGivenUp ? allExpressions : otherExpressions).computeColumns(rows, results);
+        long[][] columns = new long[distinctIndexes.length][];
+        for (int column = 0; column < columns.length; column++) {
+            columns[column] = results[distinctIndexes[column]];
+        }
+        return columns;
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.Words;
@@ -96,6 +97,15 @@ public final class OperatorContext {
 
     public RowAccumulator createAccumulator(int keyCount, int measureCount) {
         return new RowAccumulator(keyCount, measureCount, shard.getPool(), shard.scratch());
+    }
+
+    /** Returns an accumulator that consolidates a stream without measures. */
+    public RowAccumulator createAccumulator(StreamShape shape) {
+        RowAccumulator accumulator = createAccumulator(shape.valueCount(), 0);
+        if (shape.uniqueKey() != null) {
+            accumulator.expectUpdates(Ints.toArray(shape.uniqueKey()));
+        }
+        return accumulator;
     }
 
     /** Adds {@code weight} rows with the error {@code errorWord} to the operator's error collection. */

@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consolidates the rows of one timestamp: rows with equal keys add up their weights and measures. Handles are not
@@ -27,6 +28,8 @@ public final class RowAccumulator {
     private final ChunkBuffer deferredRows;
     private final Consumer<Batch> deferredAdder = this::sumRows;
 
+    private @Nullable DistinctUpdates distinctUpdates;
+
     public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
         this.keyCount = keyCount;
         this.width = keyCount + measureCount;
@@ -36,8 +39,13 @@ public final class RowAccumulator {
         deferredRows = new ChunkBuffer(width, scratch);
     }
 
+    /** Names columns that usually identify a row, so that a timestamp of only updates of different rows needs no summing. */
+    public void expectUpdates(int[] identifyingColumns) {
+        distinctUpdates = new DistinctUpdates(width, identifyingColumns, scratch);
+    }
+
     public boolean isEmpty() {
-        return table.getSize() == 0 && deferredRows.isEmpty();
+        return !hasRowsToSum() && (distinctUpdates == null || distinctUpdates.isEmpty());
     }
 
     /** Returns the number of distinct keys at the last drain, including those whose sums were 0. */
@@ -47,6 +55,20 @@ public final class RowAccumulator {
 
     /** Adds a chunk whose columns are the keys followed by the measures. */
     public void addRows(Batch rows) {
+        if (distinctUpdates != null && !hasRowsToSum()) {
+            if (distinctUpdates.tryAddRows(rows)) {
+                return;
+            }
+            distinctUpdates.drain(this::addRowsToSum);
+        }
+        addRowsToSum(rows);
+    }
+
+    private boolean hasRowsToSum() {
+        return table.getSize() > 0 || !deferredRows.isEmpty();
+    }
+
+    private void addRowsToSum(Batch rows) {
         if (table.getPreviousSize() <= MAX_EAGER_KEY_COUNT) {
             sumRows(rows);
             return;
@@ -59,11 +81,15 @@ public final class RowAccumulator {
 
     /** Passes the rows with a nonzero weight or measure to {@code consumer} in chunks, and removes all rows. */
     public void drain(Consumer<Batch> consumer) {
+        if (distinctUpdates != null) {
+            distinctUpdates.drain(consumer);
+        }
         drain(Scratch.CHUNK_ROWS, consumer);
     }
 
+    /** Like {@link #drain(Consumer)}, for an accumulator that does not {@link #expectUpdates}. */
     public void drain(int maxChunkRows, Consumer<Batch> consumer) {
-        if (isEmpty()) {
+        if (!hasRowsToSum()) {
             return;
         }
         deferredRows.drain(deferredAdder);

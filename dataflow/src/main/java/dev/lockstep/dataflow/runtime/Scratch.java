@@ -105,12 +105,17 @@ public final class Scratch {
             return rows;
         }
         int[] selection = allocateIndexes();
+        return selectRows(rows, selection, listNonzeroRows(conditions, rows.getRowCount(), selection));
+    }
+
+    /** Lists the indexes of the nonzero words among the first {@code rowCount}, and returns their number. */
+    public static int listNonzeroRows(long[] words, int rowCount, int[] selection) {
         int count = 0;
-        for (int row = 0; row < rows.getRowCount(); row++) {
+        for (int row = 0; row < rowCount; row++) {
             selection[count] = row;
-            count += (int) ((conditions[row] | -conditions[row]) >>> (Long.SIZE - 1));
+            count += (int) ((words[row] | -words[row]) >>> (Long.SIZE - 1));
         }
-        return selectRows(rows, selection, count);
+        return count;
     }
 
     /** Returns a copy of the rows at the {@code count} indexes that start at {@code indexes[from]}. */

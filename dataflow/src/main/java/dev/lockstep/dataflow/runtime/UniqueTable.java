@@ -5,7 +5,6 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.memory.Memory;
-import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -58,8 +57,8 @@ public final class UniqueTable {
     /** Writes only the columns that change. In a consolidated delta, an update's old row is the stored one. */
     private void applyUpdates(Batch updates) {
         int count = updates.getRowCount() / 2;
-        long[][] keys = new long[keyColumns.length][];
-        Arrays.setAll(keys, column -> Updates.selectNewWords(updates.getColumn(column), count, scratch));
+        long[][] keys = Updates.selectNewKeys(updates, keyColumns.length, scratch);
+
         int[] rows = scratch.allocateIndexes();
         long[] addresses = scratch.allocateColumn();
         long[] oldWords = scratch.allocateColumn();

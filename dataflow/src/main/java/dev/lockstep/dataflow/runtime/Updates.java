@@ -40,8 +40,17 @@ public final class Updates {
         return words;
     }
 
+    /** Returns the leading columns of a chunk of updates with one word per update, in scratch arrays. */
+    public static long[][] selectNewKeys(Batch updates, int keyCount, Scratch scratch) {
+        long[][] keys = new long[keyCount][];
+        for (int column = 0; column < keyCount; column++) {
+            keys[column] = selectNewWords(updates.getColumn(column), updates.getRowCount() / 2, scratch);
+        }
+        return keys;
+    }
+
     /** Returns a scratch column with the new word of each update. */
-    public static long[] selectNewWords(long[] words, int updateCount, Scratch scratch) {
+    static long[] selectNewWords(long[] words, int updateCount, Scratch scratch) {
         long[] newWords = scratch.allocateColumn();
         for (int update = 0; update < updateCount; update++) {
             newWords[update] = words[2 * update + 1];
@@ -55,6 +64,21 @@ public final class Updates {
             difference |= words[2 * update] ^ words[2 * update + 1];
         }
         return difference == 0;
+    }
+
+    /** Returns whether the column that changes in the first update changes in all of them. */
+    private static boolean changesEveryRow(Batch updates) {
+        for (long[] words : updates.getColumns()) {
+            if (words[0] != words[1]) {
+                for (int row = 0; row < updates.getRowCount(); row += 2) {
+                    if (words[row] == words[row + 1]) {
+                        return false;
+                    }
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns a word per row that is 0 if the next row has the opposite weight and the same leading columns. */
@@ -78,6 +102,9 @@ public final class Updates {
     /** Returns a chunk without measures, less the adjacent pairs of rows that cancel. */
     public static Batch dropUnchanged(Batch rows, Scratch scratch) {
         int rowCount = rows.getRowCount();
+        if (areUpdates(rows, 0) && changesEveryRow(rows)) {
+            return rows;
+        }
         long[] differences = compareAdjacentRows(rows, rows.getColumnCount(), scratch);
         if (!Sums.containsZero(differences, rowCount)) {
 

@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.sink;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.output.DeltaChecksum;
@@ -67,6 +68,9 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         viewColumns = Batches.listRange(0, sink.expressions().size());
         storedColumns = Batches.listRange(0, columns.size());
         pendingRows = isInputConsolidated() ? null : context.createAccumulator(columns.size() + 1, 0);
+        if (pendingRows != null && !sink.uniqueKey().isEmpty()) {
+            pendingRows.expectUpdates(Ints.concat(Ints.toArray(sink.uniqueKey()), new int[] {columns.size()}));
+        }
     }
 
     /** A restore into another shard count places a row by the input's distribution, whose columns are therefore stored. */

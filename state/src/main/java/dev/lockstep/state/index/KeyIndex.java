@@ -138,6 +138,11 @@ public final class KeyIndex {
         for (int column = 0; column < width; column++) {
             verifyCandidates(keyColumns, column, from, to, hashes, rows);
         }
+        return countAbsent(rows, from, to);
+    }
+
+    /** Returns the number of elements of {@code rows[from..to)} that are -1. */
+    public static int countAbsent(int[] rows, int from, int to) {
         int absentCount = 0;
         for (int index = from; index < to; index++) {
             absentCount += rows[index] >>> (Integer.SIZE - 1);

@@ -167,7 +167,7 @@ public final class RowStorage {
         if (getSizeBytes() < ProbeBuffers.MIN_PREFETCH_BYTES) {
             return;
         }
-        boolean isInOneLine = !regions.isEmpty() && Prefetcher.CACHE_LINE_BYTES % rowBytes == 0;
+        boolean isInOneLine = Prefetcher.CACHE_LINE_BYTES % rowBytes == 0;
         buffers.prefetch(to - from, isInOneLine ? Long.BYTES : rowBytes);
     }
 

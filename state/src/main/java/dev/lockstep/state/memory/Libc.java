@@ -27,7 +27,8 @@ final class Libc {
     private static final int MADV_HUGEPAGE = 14;
     private static final int O_RDWR = 2;
 
-    private static final MethodHandle CALLOC = link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle ALIGNED_ALLOC =
+            link("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
     private static final MethodHandle MMAP = link(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
@@ -81,12 +82,15 @@ final class Libc {
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 
-    /** Allocates zeroed memory from the C heap. */
+    /** Allocates zeroed memory from the C heap, at the start of a cache line. */
     static long allocateZeroed(long sizeBytes) {
-        long address = call(() -> (long) CALLOC.invokeExact(1L, sizeBytes));
+        long alignment = Prefetcher.CACHE_LINE_BYTES;
+        long address =
+                call(() -> (long) ALIGNED_ALLOC.invokeExact(alignment, Math.ceilDiv(sizeBytes, alignment) * alignment));
         if (address == 0) {
-            throw new OutOfMemoryError("calloc failed for sizeBytes=" + sizeBytes);
+            throw new OutOfMemoryError("aligned_alloc failed for sizeBytes=" + sizeBytes);
         }
+        Memory.clear(address, sizeBytes);
         return address;
     }
 

@@ -60,6 +60,10 @@ public final class Memory {
         }
     }
 
+    public static void clear(long address, long sizeBytes) {
+        ADDRESS_SPACE.asSlice(address, sizeBytes).fill((byte) 0);
+    }
+
     public static void copy(long sourceAddress, long targetAddress, long sizeBytes) {
         MemorySegment.copy(ADDRESS_SPACE, sourceAddress, ADDRESS_SPACE, targetAddress, sizeBytes);
     }
