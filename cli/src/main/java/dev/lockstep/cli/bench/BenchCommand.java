@@ -77,7 +77,7 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "KIND:NODE@OFFSET+LENGTH",
             converter = Fault.Converter.class,
             showDefaultValue = Visibility.NEVER,
-            description = "Pause, slow or kill a local node, or the 'leader': pause:worker-0@30s+10s.")
+            description = "Pause, slow or kill a local node, the 'leader' or 'all': pause:worker-0@30s+10s.")
     private List<Fault> faults = new ArrayList<>();
 
     @Option(
@@ -146,8 +146,10 @@ public final class BenchCommand implements Callable<Integer> {
                 isLoaded,
                 outageOffset == null ? null : new RunOptions.Outage(outageOffset, outageLength),
                 snapshotStormOffset);
-        RunReport report = new ClusterBenchmark(workload, options, new ConsoleObserver(cluster, faults))
-                .run(ClientConfiguration.fromUrl(clientUrl));
+        ConsoleObserver observer = new ConsoleObserver(cluster, faults);
+        RunReport report =
+                new ClusterBenchmark(workload, options, observer).run(ClientConfiguration.fromUrl(clientUrl));
+        report.figures().putAll(observer.getRecoveryFigures());
         if (timelineFile != null) {
             List<String> lines = new ArrayList<>(List.of("offset_ms,visible_max_ms"));
             report.timeline().forEach((offsetMillis, micros) -> lines.add(offsetMillis + "," + micros / 1000.0));

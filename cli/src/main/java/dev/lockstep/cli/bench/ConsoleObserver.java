@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 class ConsoleObserver implements RunObserver {
     private final @Nullable LocalCluster cluster;
     private final List<Fault> faults;
+    private final RecoveryTimer recoveryTimer = new RecoveryTimer();
     /** By pid, so that a killed process keeps its last reading. */
     private final Map<Long, Map.Entry<String, Duration>> cpuTimes = new HashMap<>();
 
@@ -52,16 +53,21 @@ class ConsoleObserver implements RunObserver {
     @Override
     public void handleMeasurementStart() {
         if (cluster != null) {
-            faults.forEach(fault -> fault.schedule(cluster));
+            faults.forEach(fault -> fault.schedule(cluster, recoveryTimer));
         }
     }
 
     @Override
     public void reportProgress(long elapsedSeconds, long transactionsPerSecond, long visibleLagMillis) {
         readServerCpuSeconds();
+        recoveryTimer.recordVisibleLag(visibleLagMillis);
         System.err.printf(
                 "%4d s  %,9d transactions/s  lag %4d ms%s%n",
                 elapsedSeconds, transactionsPerSecond, visibleLagMillis, describeState());
+    }
+
+    Map<String, Object> getRecoveryFigures() {
+        return recoveryTimer.getFigures();
     }
 
     /** Returns text for the end of each progress line. */

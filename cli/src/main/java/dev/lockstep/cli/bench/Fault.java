@@ -1,5 +1,7 @@
 package dev.lockstep.cli.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lockstep.cli.options.DurationConverter;
 import dev.lockstep.cli.options.LocalClusterOptions;
 import dev.lockstep.server.StatusReport;
@@ -7,22 +9,27 @@ import dev.lockstep.server.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /**
- * A fault of one node of a local cluster during a measurement. After {@code length} the node is resumed or restarted.
+ * A fault of nodes of a local cluster during a measurement. After {@code length} they are resumed or restarted.
  *
- * @param target a node's id, or {@code leader} for the sequencer leader
+ * @param target a node's id, {@code leader} for the sequencer leader, or {@code all}
  */
 record Fault(Kind kind, String target, Duration offset, Duration length) {
     private static final Duration SLOW_PAUSE = Duration.ofMillis(90);
     private static final Duration SLOW_RUN = Duration.ofMillis(10);
+    private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
     enum Kind {
         PAUSE,
@@ -51,11 +58,11 @@ record Fault(Kind kind, String target, Duration offset, Duration length) {
     }
 
     /** Injects the fault after its offset. A fault that cannot be injected ends the process, since the run is void. */
-    void schedule(LocalCluster cluster) {
+    void schedule(LocalCluster cluster, RecoveryTimer timer) {
         Thread.ofPlatform().daemon().name("fault").start(() -> {
             try {
                 Thread.sleep(offset);
-                inject(cluster);
+                inject(cluster, timer);
             } catch (IOException | InterruptedException | RuntimeException failure) {
                 System.err.println("lockstep: could not inject " + this + ": " + failure);
                 System.exit(1);
@@ -63,35 +70,54 @@ record Fault(Kind kind, String target, Duration offset, Duration length) {
         });
     }
 
-    private void inject(LocalCluster cluster) throws IOException, InterruptedException {
-        Map<String, @Nullable Object> node = StatusReport.fetchLocalStatus(cluster).getNodes().stream()
-                .filter(fields -> target.equals("leader")
-                        ? Boolean.TRUE.equals(fields.get("is_leader"))
-                        : target.equals(fields.get("id")))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the cluster has no node " + target));
-        String pid = String.valueOf(node.get("pid"));
-        System.err.printf(
-                "fault: %s %s for %d s%n", kind.name().toLowerCase(Locale.ROOT), node.get("id"), length.toSeconds());
+    private void inject(LocalCluster cluster, RecoveryTimer timer) throws IOException, InterruptedException {
+        Map<String, String> pidsById = StatusReport.fetchLocalStatus(cluster).getNodes().stream()
+                .filter(this::isTarget)
+                .collect(Collectors.toMap(
+                        node -> String.valueOf(node.get("id")), node -> String.valueOf(node.get("pid"))));
+        checkArgument(!pidsById.isEmpty(), "the cluster has no node %s", target);
+        System.err.printf("fault: %s %s for %d s%n", kind.name().toLowerCase(Locale.ROOT), target, length.toSeconds());
         if (kind == Kind.KILL) {
-            sendSignal("KILL", pid);
+            cluster.killNodes(cluster.getNodes().stream()
+                    .filter(node -> pidsById.containsKey(node.id()))
+                    .toList());
             Thread.sleep(length);
-            new LocalClusterOptions().startCluster(cluster);
+            restartNodes(cluster, timer);
             return;
         }
         for (Instant end = Instant.now().plus(length); Instant.now().isBefore(end); Thread.sleep(SLOW_RUN)) {
-            sendSignal("STOP", pid);
+            sendSignal("STOP", pidsById.values());
             Thread.sleep(kind == Kind.SLOW ? SLOW_PAUSE : length);
-            sendSignal("CONT", pid);
+            sendSignal("CONT", pidsById.values());
         }
     }
 
-    private static void sendSignal(String signalName, String pid) throws IOException, InterruptedException {
-        if (new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pid)
-                        .start()
-                        .waitFor()
-                != 0) {
-            throw new IOException("signal %s to pid=%s failed".formatted(signalName, pid));
+    private boolean isTarget(Map<String, @Nullable Object> node) {
+        return switch (target) {
+            case "all" -> true;
+            case "leader" -> Boolean.TRUE.equals(node.get("is_leader"));
+            default -> target.equals(node.get("id"));
+        };
+    }
+
+    private static void restartNodes(LocalCluster cluster, RecoveryTimer timer)
+            throws IOException, InterruptedException {
+        timer.recordRestart();
+        new LocalClusterOptions().startCluster(cluster);
+        do {
+            Thread.sleep(STATUS_INTERVAL);
+        } while (!StatusReport.fetchLocalStatus(cluster).getNodes().stream()
+                .filter(node -> "worker".equals(node.get("role")))
+                .allMatch(node -> "serving".equals(node.get("health")) || "spare".equals(node.get("health"))));
+        timer.recordWorkersServing();
+    }
+
+    private static void sendSignal(String signalName, Collection<String> pids)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signalName));
+        command.addAll(pids);
+        if (new ProcessBuilder(command).start().waitFor() != 0) {
+            throw new IOException("signal %s to pids=%s failed".formatted(signalName, pids));
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.read;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenCustomHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class ViewRewinder {
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
     private final ReadRequest request;
+    private final List<Column> columns;
     private final int columnCount;
     private final long maxSizeBytes;
     private final Expression earlyFilter;
@@ -36,10 +39,15 @@ public final class ViewRewinder {
     private final Object2LongLinkedOpenCustomHashMap<long[]> netWeights =
             new Object2LongLinkedOpenCustomHashMap<>(LongArrays.HASH_STRATEGY);
 
+    /** The selected rows have one of {@code hashes} as the {@link ValuePool#hash} of their word at {@code columnIndex}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record KeyHashes(int columnIndex, long[] hashes) {}
+
     /** @param maxSizeBytes limits the heap for the changed rows */
-    public ViewRewinder(ReadRequest request, int columnCount, long maxSizeBytes) {
+    public ViewRewinder(ReadRequest request, List<Column> columns, long maxSizeBytes) {
         this.request = request;
-        this.columnCount = columnCount;
+        this.columns = columns;
+        this.columnCount = columns.size();
         this.maxSizeBytes = maxSizeBytes;
         // A filter that can fail must see only the rows that the view had at the request's timestamp.
         this.earlyFilter = Expressions.isFallible(request.filter())
@@ -51,6 +59,21 @@ public final class ViewRewinder {
     public ReadRequest getLaterRequest(long laterTimestamp) {
         List<Integer> allColumns = IntStream.range(0, columnCount).boxed().toList();
         return new ReadRequest(request.relationId(), laterTimestamp, earlyFilter, allColumns, ReadRequest.START);
+    }
+
+    /** Returns the first column that the filter fixes. The deltas may omit the rows with other values there. */
+    public Optional<KeyHashes> findKeyHashes() {
+        Equalities equalities = new Equalities(earlyFilter);
+        for (int index = 0; index < columnCount; index++) {
+            Expression column =
+                    new Expression.ColumnReference(index, columns.get(index).type());
+            List<long[]> keys = equalities.listPrefixes(List.of(column), 1, pool);
+            if (keys.getFirst().length == 1) {
+                return Optional.of(new KeyHashes(
+                        index, keys.stream().mapToLong(key -> pool.hash(key[0])).toArray()));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Adds deltas in timestamp order. Throws LIMIT_EXCEEDED if too many of the selected rows have changed. */

@@ -28,6 +28,7 @@ final class RewindingScan implements RowScan {
     private final CatalogView view;
     private final long laterTimestamp;
     private final ViewRewinder rewinder;
+    private final ViewSelection selection;
     private final RowScan laterScan;
 
     private long historyCursor;
@@ -43,8 +44,13 @@ final class RewindingScan implements RowScan {
         this.workers = workers;
         this.view = view;
         this.laterTimestamp = laterTimestamp;
-        this.rewinder = new ViewRewinder(
-                request, view.columns().size(), Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+        this.rewinder =
+                new ViewRewinder(request, view.columns(), Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+        this.selection = rewinder.findKeyHashes()
+                .map(keys -> new ViewSelection.Builder()
+                        .addKeys(view.id(), keys.columnIndex(), keys.hashes())
+                        .build())
+                .orElseGet(() -> ViewSelection.ofViews(List.of(view.id())));
         this.laterScan = scanOpener.apply(rewinder.getLaterRequest(laterTimestamp));
         this.historyCursor = request.timestamp();
     }
@@ -53,8 +59,7 @@ final class RewindingScan implements RowScan {
     @Override
     public CompletableFuture<Result> fetchPages() {
         if (historyCursor < laterTimestamp) {
-            return workers.readStoredHistory(
-                            ViewSelection.ofViews(List.of(view.id())), historyCursor, HISTORY_PAGE_BYTES)
+            return workers.readStoredHistory(selection, historyCursor, HISTORY_PAGE_BYTES)
                     .thenApply(this::addHistory);
         }
         if (!isLaterScanComplete) {

@@ -99,7 +99,8 @@ public final class LocalCluster {
         }
     }
 
-    private void killNodes(List<LocalNode> nodes) throws InterruptedException {
+    /** Kills {@code nodes}, and returns when their ports and files are free. */
+    public void killNodes(List<LocalNode> nodes) throws InterruptedException {
         List<ProcessHandle> handles = nodes.stream()
                 .flatMap(node -> getProcess(node).findProcess().stream())
                 .toList();
