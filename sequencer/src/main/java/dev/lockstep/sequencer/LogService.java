@@ -59,7 +59,7 @@ public final class LogService {
     private void fetchFence() {
         CompletableFuture<GarbageFence> fence = client.getGarbageFence()
                 .thenCompose(response ->
-                        checkClusterIdentity(response.firstTimestamp()).thenApply(_ -> response.fence()));
+                        checkClusterIdentity(response.firstTimestamp()).thenApply(_ -> response.toFence()));
         environment.whenComplete(
                 fence, this::applyFence, _ -> environment.getScheduler().schedule(FENCE_INTERVAL, this::fetchFence));
     }

@@ -10,7 +10,6 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.leader.Leadership;
 import dev.lockstep.sequencer.leader.RecordFollowers;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
-import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
@@ -193,9 +192,7 @@ public final class SequencerNode {
                 SequencerProtocol.FETCH_RECORDS,
                 (_, request) -> completedFuture(
                         new FetchResponse(state.readRecords(request.afterTimestamp(), request.maxCount()))));
-        serve(
-                SequencerProtocol.GET_GARBAGE_FENCE,
-                (_, _) -> completedFuture(new FenceResponse(state.getFirstTimestamp(), state.getGarbageFence())));
+        serve(SequencerProtocol.GET_GARBAGE_FENCE, (_, _) -> completedFuture(state.getGarbageFence()));
         serve(SequencerProtocol.GET_STATUS, (leader, _) -> completedFuture(leader.getClusterStatus()));
     }
 

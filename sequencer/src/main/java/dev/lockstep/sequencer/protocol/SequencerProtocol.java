@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.protocol;
 
+import dev.lockstep.log.BlobId;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterStatus;
@@ -15,6 +16,7 @@ import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +60,15 @@ public final class SequencerProtocol {
     /** Consecutive records. */
     public record FetchResponse(List<TimestampRecord> records) {}
 
-    /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun. */
-    public record FenceResponse(long firstTimestamp, GarbageFence fence) {}
+    /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun.
+     * Its sets travel as lists, because building them would stall the leader for every log node.
+     */
+    public record FenceResponse(
+            long firstTimestamp, long uptimeMillis, List<BlobId> pinnedBlobs, List<BlobId> releasedBlobs) {
+        public GarbageFence toFence() {
+            return new GarbageFence(uptimeMillis, new LinkedHashSet<>(pinnedBlobs), new LinkedHashSet<>(releasedBlobs));
+        }
+    }
 
     /** The newest timestamp that the sender has completed, and the newest whose successor it is ready for. */
     public record Progress(long completedTimestamp, long readyTimestamp) {

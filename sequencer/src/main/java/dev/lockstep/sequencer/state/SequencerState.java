@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.SequencedEntry;
@@ -12,6 +11,7 @@ import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.sequencer.protocol.CatalogChange;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.sequencer.raft.ReplicatedStateMachine;
 import dev.lockstep.sequencer.state.Command.CommitTimestamp;
@@ -22,12 +22,12 @@ import dev.lockstep.sequencer.state.SnapshotPart.ProducerPage;
 import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
 import dev.lockstep.sequencer.state.SnapshotPart.Summary;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,10 @@ public final class SequencerState implements ReplicatedStateMachine {
     private static final int ESTIMATED_ENTRY_BYTES = 100;
 
     private final BatchInterval batchInterval = new BatchInterval();
+
+    /** The first timestamp of the log, which identifies the cluster, or 0. */
     private long firstTimestamp;
+
     private long latestTimestamp;
     private long uptimeMillis;
     private long admissionFenceMillis;
@@ -58,11 +61,6 @@ public final class SequencerState implements ReplicatedStateMachine {
     private ProducerTable producers = new ProducerTable();
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
     private CatalogHistory catalogs = new CatalogHistory();
-
-    /** Returns the first timestamp of the log, which identifies the cluster, or 0. */
-    public long getFirstTimestamp() {
-        return firstTimestamp;
-    }
 
     public long getLatestTimestamp() {
         return latestTimestamp;
@@ -97,12 +95,12 @@ public final class SequencerState implements ReplicatedStateMachine {
         return records.getSizeBytes();
     }
 
-    public GarbageFence getGarbageFence() {
+    public FenceResponse getGarbageFence() {
         long fenceMillis = getGarbageFenceMillis();
-        Set<BlobId> pinnedBlobs = workerState.liveBlobs().stream()
+        List<BlobId> pinnedBlobs = workerState.liveBlobs().stream()
                 .filter(blob -> blob.createdUptimeMillis() < fenceMillis)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
-        return new GarbageFence(fenceMillis, pinnedBlobs, new LinkedHashSet<>(releasedBlobs));
+                .toList();
+        return new FenceResponse(firstTimestamp, fenceMillis, pinnedBlobs, List.copyOf(releasedBlobs));
     }
 
     /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */
@@ -248,11 +246,13 @@ public final class SequencerState implements ReplicatedStateMachine {
                                 blob.createdUptimeMillis() < admissionFenceMillis || releasedBlobs.contains(blob))) {
             return false;
         }
-        Set<BlobId> liveBlobs = new LinkedHashSet<>(workerState.liveBlobs());
-        update.removedBlobs().forEach(liveBlobs::remove);
-        liveBlobs.addAll(update.addedBlobs());
-        workerState = new WorkerState(
-                workerState.version() + 1, update.value(), update.replayFloorTimestamp(), List.copyOf(liveBlobs));
+        Set<BlobId> removedBlobs = new HashSet<>(update.removedBlobs());
+        List<BlobId> liveBlobs = Stream.concat(
+                        workerState.liveBlobs().stream().filter(blob -> !removedBlobs.contains(blob)),
+                        update.addedBlobs().stream())
+                .toList();
+        workerState =
+                new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp(), liveBlobs);
         releasedBlobs.addAll(update.removedBlobs());
         long fenceMillis = getGarbageFenceMillis();
         releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
