@@ -15,7 +15,7 @@ final class BucketRewriter {
     private static final int MIN_PACKED_ROWS = 384;
     private static final int MAX_PACKED_ROWS = 12_288;
     private static final int MIN_LARGE_TABLE_ROWS = 1 << 19;
-    private static final long MAX_SMALL_TABLE_BYTES = 64 << 20;
+    private static final long MAX_SMALL_TABLE_BYTES = 128 << 20;
     private static final int SMALL_TABLE_SLACK_FACTOR = 3;
 
     private final TableLayout layout;

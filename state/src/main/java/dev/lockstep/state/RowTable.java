@@ -94,6 +94,7 @@ public final class RowTable {
     public void reserveRows(int rowCount) {
         if (storage.getRowLimit() == 0) {
             index.getSlots().reserveEntries(rowCount);
+            storage.reserveRows(rowCount);
         }
     }
 

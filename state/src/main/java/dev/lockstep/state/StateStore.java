@@ -102,6 +102,11 @@ public final class StateStore implements AutoCloseable {
                 free -> free.timestamp() < horizon && free.slice().getAsBoolean());
     }
 
+    /** Returns whether the memory budget has room for more state. */
+    public boolean hasMemoryRoom() {
+        return allocator.hasRoom();
+    }
+
     /** See {@link Allocator#rebalance}; {@link #beginStep} does this too. */
     public void rebalanceMemory() {
         allocator.rebalance();

@@ -1,19 +1,14 @@
 package dev.lockstep.benchmarks.state;
 
-import com.google.common.primitives.Ints;
 import dev.lockstep.dataflow.Shard;
-import dev.lockstep.dataflow.ShardConfiguration;
-import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.memory.MemoryBudget;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * write DIRECTORY SCALE SHARD_COUNT INCREMENT_COUNT
- * restore DIRECTORY SHARD_COUNT
+ * restore DIRECTORY
  * </pre>
  */
 public final class CheckpointBenchmark {
@@ -34,9 +29,8 @@ public final class CheckpointBenchmark {
     /** The share of logical time for which the slices of a checkpoint run. */
     private static final long SLICE_NANOS_PER_STEP = STEP_MILLIS * 1_000_000L / 5;
 
-    private final Path directory;
+    private final CheckpointDirectory directory;
     private final int shardCount;
-    private final AtomicInteger partCount = new AtomicInteger();
 
     /** One shard's chain of checkpoints, and the cost of the last. */
     private final class ShardCheckpoints {
@@ -71,34 +65,31 @@ public final class CheckpointBenchmark {
                 sliceNanos.recordValue(durationNanos);
                 totalNanos += durationNanos;
                 for (byte[] part : parts) {
-                    int partIndex = partCount.getAndIncrement();
-                    writeFile("part-" + partIndex, part);
-                    locators.add(Ints.toByteArray(partIndex));
+                    locators.add(directory.writePart(part));
                     sizeBytes += part.length;
                 }
             }
         }
     }
 
-    private CheckpointBenchmark(Path directory, int shardCount) {
+    private CheckpointBenchmark(CheckpointDirectory directory, int shardCount) {
         this.directory = directory;
         this.shardCount = shardCount;
     }
 
     public static void main(String[] arguments) throws IOException {
-        Path directory = Files.createDirectories(Path.of(arguments[1]));
+        CheckpointDirectory directory = new CheckpointDirectory(Files.createDirectories(Path.of(arguments[1])));
         if (arguments[0].equals("write")) {
             new CheckpointBenchmark(directory, Integer.parseInt(arguments[3]))
                     .writeCheckpoints(Double.parseDouble(arguments[2]), Integer.parseInt(arguments[4]));
         } else {
-            new CheckpointBenchmark(directory, Integer.parseInt(arguments[2])).restoreShards();
+            directory.restoreShards(MemoryBudget.createUnlimited());
         }
     }
 
     private void writeCheckpoints(double scale, int incrementCount) {
         int rate = (int) (PEAK_RATE_AT_SCALE_1 * scale);
-        try (TreasuryEngine engine =
-                new TreasuryEngine(scale, ShardConfiguration.of(0, shardCount), rate, STEP_MILLIS)) {
+        try (TreasuryEngine engine = TreasuryEngine.load(scale, shardCount, rate, STEP_MILLIS)) {
             List<ShardCheckpoints> shards =
                     engine.getShards().stream().map(ShardCheckpoints::new).toList();
             for (int index = 0; index <= incrementCount; index++) {
@@ -112,7 +103,7 @@ public final class CheckpointBenchmark {
         List<CheckpointWriter> writers =
                 shards.stream().map(ShardCheckpoints::beginCheckpoint).toList();
         Histogram stepNanos = new Histogram(3);
-        while (stepNanos.getTotalCount() < stepCount || !writers.stream().allMatch(CheckpointWriter::isComplete)) {
+        while (!writers.stream().allMatch(CheckpointWriter::isComplete)) {
             stepNanos.recordValue(engine.runStep());
             IntStream.range(0, shardCount)
                     .parallel()
@@ -122,8 +113,12 @@ public final class CheckpointBenchmark {
         for (int index = 0; index < shardCount; index++) {
             ShardCheckpoints shard = shards.get(index);
             shard.manifest = writers.get(index).finish(shard.locators);
-            writeFile("manifest-" + index, shard.manifest.encode());
+            directory.writeManifest(shard.manifest);
+            shard.shard.confirmCheckpoint(shard.manifest.timestamp());
             sliceNanos.add(shard.sliceNanos);
+        }
+        while (stepNanos.getTotalCount() < stepCount) {
+            stepNanos.recordValue(engine.runStep());
         }
         System.out.printf(
                 "checkpoint: %d MB in %.2f thread-seconds; slices %s; steps %s; state %d MB%n",
@@ -131,45 +126,6 @@ public final class CheckpointBenchmark {
                 sliceNanos.getMean() * (double) sliceNanos.getTotalCount() / 1e9,
                 Durations.formatPercentiles(sliceNanos),
                 Durations.formatPercentiles(stepNanos),
-                engine.getStateBytes() >> 20);
-    }
-
-    private void restoreShards() {
-        long startNanos = System.nanoTime();
-        List<CheckpointManifest> manifests = IntStream.range(0, shardCount)
-                .mapToObj(index -> CheckpointManifest.decode(readFile("manifest-" + index)))
-                .toList();
-        List<CompletableFuture<Shard>> shards = IntStream.range(0, shardCount)
-                .mapToObj(index ->
-                        CompletableFuture.supplyAsync(() -> restoreShard(index, manifests), Thread.ofPlatform()::start))
-                .toList();
-        long stateBytes = shards.stream()
-                .mapToLong(shard -> shard.join().getStatistics().sizeBytes())
-                .sum();
-        System.out.printf("restore: %.2f s, state %d MB%n", (System.nanoTime() - startNanos) / 1e9, stateBytes >> 20);
-    }
-
-    private Shard restoreShard(int shardIndex, List<CheckpointManifest> manifests) {
-        try (ShardRestorer restorer = new ShardRestorer(ShardConfiguration.of(shardIndex, shardCount), manifests)) {
-            restorer.getParts()
-                    .forEach(part -> restorer.acceptPart(readFile("part-" + Ints.fromByteArray(part.locator()))));
-            return restorer.finish();
-        }
-    }
-
-    private void writeFile(String name, byte[] bytes) {
-        try {
-            Files.write(directory.resolve(name), bytes);
-        } catch (IOException cause) {
-            throw new UncheckedIOException(cause);
-        }
-    }
-
-    private byte[] readFile(String name) {
-        try {
-            return Files.readAllBytes(directory.resolve(name));
-        } catch (IOException cause) {
-            throw new UncheckedIOException(cause);
-        }
+                TreasuryEngine.getStateBytes(engine.getShards()) >> 20);
     }
 }

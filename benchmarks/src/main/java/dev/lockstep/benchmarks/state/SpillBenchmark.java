@@ -1,16 +1,16 @@
 package dev.lockstep.benchmarks.state;
 
-import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.nio.file.Path;
 import org.HdrHistogram.Histogram;
 
 /**
- * Runs the treasury workload on one shard under a memory budget, as fast as it goes. Run it on a machine whose page
+ * Restores what {@link CheckpointBenchmark} wrote under a memory budget, and runs the treasury traffic as fast as it goes. Run it on a machine whose page
  * cache cannot hold the state.
  *
  * <pre>
- * DIRECTORY SCALE BUDGET_MB LOGICAL_RATE LOGICAL_SECONDS
+ * CHECKPOINT_DIRECTORY SCALE BUDGET_MB LOGICAL_RATE LOGICAL_SECONDS
  * </pre>
  */
 public final class SpillBenchmark {
@@ -21,19 +21,24 @@ public final class SpillBenchmark {
 
     public static void main(String[] arguments) {
         int rate = Integer.parseInt(arguments[3]);
-        try (MemoryBudget budget = MemoryBudget.create(Long.parseLong(arguments[2]) << 20, Path.of(arguments[0]));
+        Path directory = Path.of(arguments[0]);
+        try (MemoryBudget budget = MemoryBudget.create(Long.parseLong(arguments[2]) << 20, directory);
                 TreasuryEngine engine = new TreasuryEngine(
-                        Double.parseDouble(arguments[1]), ShardConfiguration.of(0, 1, budget), rate, STEP_MILLIS)) {
+                        new LocalEngine(new CheckpointDirectory(directory).restoreShards(budget), true),
+                        Double.parseDouble(arguments[1]),
+                        rate,
+                        STEP_MILLIS)) {
             for (int seconds = 0; seconds < Integer.parseInt(arguments[4]); seconds += REPORT_SECONDS) {
                 Histogram stepNanos = new Histogram(3);
                 while (stepNanos.getTotalCount() < REPORT_SECONDS * 1000 / STEP_MILLIS) {
                     stepNanos.recordValue(engine.runStep());
                 }
                 System.out.printf(
-                        "%.0f transactions/s; steps %s; resident %d MB, spilled %d MB%n",
+                        "%.0f transactions/s; steps %s; resident %d MB, of which cached rows %d MB, spilled %d MB%n",
                         rate * STEP_MILLIS * 1e6 / stepNanos.getMean(),
                         Durations.formatPercentiles(stepNanos),
                         budget.getResidentBytes() >> 20,
+                        budget.getCacheBytes() >> 20,
                         budget.getSpilledBytes() >> 20);
             }
         }

@@ -6,9 +6,7 @@ import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.benchmarks.workload.WorkloadCatalog;
 import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.Shard;
-import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.query.EmbeddedBackend;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -19,45 +17,61 @@ final class TreasuryEngine implements AutoCloseable {
     private static final long START_TIMESTAMP = 1_798_761_600_000L;
 
     private final LocalEngine engine;
-    private final EmbeddedBackend backend;
     private final Iterator<InputGenerator.Step> traffic;
 
     /** @param rate transactions per second of logical time */
-    TreasuryEngine(double scale, ShardConfiguration configuration, int rate, int stepMillis) {
+    TreasuryEngine(LocalEngine engine, double scale, int rate, int stepMillis) {
+        this.engine = engine;
+        this.traffic = createInput(engine, new TreasuryWorkload(scale, getTimestamp(engine)))
+                .generateTraffic(getTimestamp(engine), rate, (int) ((long) rate * stepMillis / 1000))
+                .iterator();
+    }
+
+    /** Creates the views and loads the initial data. */
+    static TreasuryEngine load(double scale, int shardCount, int rate, int stepMillis) {
         long startNanos = System.nanoTime();
         Workload workload = new TreasuryWorkload(scale, 1);
-        engine = new LocalEngine(configuration, true);
-        backend = new EmbeddedBackend(engine, START_TIMESTAMP);
-        Catalog catalog = WorkloadCatalog.create(backend.getCachedCatalog(), workload, Set.of());
-        backend.runStep(1, List.of(), catalog);
-        InputGenerator input = new InputGenerator(workload, catalog, configuration.shardCount());
-        input.generateLoad(
-                backend.getTimestamp(), step -> backend.runStep(step.elapsedMillis(), step.segments(), null));
-        traffic = input.generateTraffic(backend.getTimestamp(), rate, (int) ((long) rate * stepMillis / 1000))
-                .iterator();
-        System.out.printf("load: %.1f s, state %d MB%n", (System.nanoTime() - startNanos) / 1e9, getStateBytes() >> 20);
+        LocalEngine engine = new LocalEngine(shardCount, true);
+        engine.step(START_TIMESTAMP, List.of(), WorkloadCatalog.create(Catalog.EMPTY, workload, Set.of()));
+        createInput(engine, workload).generateLoad(START_TIMESTAMP, step -> runStep(engine, step));
+        System.out.printf(
+                "load: %.1f s, state %d MB%n",
+                (System.nanoTime() - startNanos) / 1e9, getStateBytes(engine.getShards()) >> 20);
+        return new TreasuryEngine(engine, scale, rate, stepMillis);
+    }
+
+    static long getStateBytes(List<Shard> shards) {
+        return shards.stream()
+                .mapToLong(shard -> shard.getStatistics().sizeBytes())
+                .sum();
     }
 
     List<Shard> getShards() {
         return engine.getShards();
     }
 
-    long getStateBytes() {
-        return getShards().stream()
-                .mapToLong(shard -> shard.getStatistics().sizeBytes())
-                .sum();
-    }
-
     /** Runs the next timestamp, and returns its duration in nanoseconds, without that of generating its input. */
     long runStep() {
-        InputGenerator.Step step = traffic.next();
-        long startNanos = System.nanoTime();
-        backend.runStep(step.elapsedMillis(), step.segments(), null);
-        return System.nanoTime() - startNanos;
+        return runStep(engine, traffic.next());
     }
 
     @Override
     public void close() {
-        backend.close();
+        engine.close();
+    }
+
+    private static long runStep(LocalEngine engine, InputGenerator.Step step) {
+        long startNanos = System.nanoTime();
+        engine.step(getTimestamp(engine) + step.elapsedMillis(), step.segments(), null);
+        return System.nanoTime() - startNanos;
+    }
+
+    private static InputGenerator createInput(LocalEngine engine, Workload workload) {
+        return new InputGenerator(
+                workload, engine.getActiveCatalog(), engine.getShards().size());
+    }
+
+    private static long getTimestamp(LocalEngine engine) {
+        return engine.getShards().getFirst().getTimestamp();
     }
 }

@@ -17,7 +17,9 @@ import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Applies the row parts of one source shard to the tables of one target shard. */
 final class RowLoader {
@@ -29,6 +31,7 @@ final class RowLoader {
     private final ColumnCodec codec = new ColumnCodec();
     private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
+    private final Set<String> reservedTables = new HashSet<>();
     private int[] rows = new int[0];
 
     RowLoader(StateStore store, ShardRange range, CheckpointManifest source, boolean isFirstSource) {
@@ -50,6 +53,12 @@ final class RowLoader {
             };
             if (isLoaded) {
                 loadedTables.put(entry.name(), entry);
+            }
+        }
+        // Other threads then fault the memory in while the parts load. Beyond the budget, a table waits for its turn.
+        for (Table entry : source.tables()) {
+            if (isFirstSource && !entry.isDeltaTable() && store.hasMemoryRoom()) {
+                openRowTable(entry);
             }
         }
     }
@@ -77,14 +86,13 @@ final class RowLoader {
 
     private void loadDeltaBlock(Table entry, RowBlock block) {
         DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
-        table.reserveRows(scaleRowCount(entry.storedRowCount()));
+        table.reserveRows(scaleRowCount(entry, entry.storedRowCount()));
         Batch batch = decodeBlock(block, entry.layout());
         table.appendRows(batch.getColumns(), batch.getRowCount());
     }
 
     private void loadRowBlock(Table entry, RowBlock block, boolean isFull) {
-        RowTable table = store.openTable(entry.name(), entry.layout());
-        table.reserveRows(scaleRowCount(entry.rowCount()));
+        RowTable table = openRowTable(entry);
         Batch batch = decodeBlock(block, entry.layout());
         if (rows.length < batch.getRowCount()) {
             rows = new int[2 * batch.getRowCount()];
@@ -106,8 +114,19 @@ final class RowLoader {
         }
     }
 
-    private int scaleRowCount(long sourceRowCount) {
-        return (int) Math.min(Integer.MAX_VALUE, sourceRowCount * sourceShardCount / range.count());
+    private RowTable openRowTable(Table entry) {
+        RowTable table = store.openTable(entry.name(), entry.layout());
+        if (reservedTables.add(entry.name())) {
+            table.reserveRows(scaleRowCount(entry, entry.rowCount()));
+        }
+        return table;
+    }
+
+    private int scaleRowCount(Table entry, long sourceRowCount) {
+        boolean isHashed = entry.layout().partitioning().kind() == Partitioning.Kind.HASHED
+                && !entry.layout().partitioning().columns().isEmpty();
+        return (int) Math.min(
+                Integer.MAX_VALUE, isHashed ? sourceRowCount * sourceShardCount / range.count() : sourceRowCount);
     }
 
     private Batch decodeBlock(RowBlock block, TableLayout layout) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkHeap {
     private static final long MAX_SMALL_BYTES = 1 << 20;
-    private static final long REGION_BYTES = 8 * Allocator.HUGE_PAGE_BYTES;
+    private static final long REGION_BYTES = Allocator.HUGE_PAGE_BYTES;
 
     private final Allocator allocator;
     private final RegionSet regions;

@@ -38,6 +38,9 @@ public final class RowStorage {
     private int capacity = INITIAL_CAPACITY;
     private int rowLimit;
 
+    /** The unused rows that are kept committed, so that a page is resident by the time that it is needed. */
+    private int spareRowCount;
+
     public RowStorage(Allocator allocator, int wordCount) {
         this.allocator = allocator;
         this.regionSet = allocator.createRegionSet(Residency.WARM);
@@ -68,6 +71,13 @@ public final class RowStorage {
         return liveRows;
     }
 
+    /** Commits memory for {@code rowCount} rows, as far as the budget has room. */
+    public void reserveRows(int rowCount) {
+        while (capacity < rowCount && allocator.hasRoom()) {
+            grow();
+        }
+    }
+
     /** Returns the id that {@link #allocateRow} returns next. */
     public int peekFreeRow() {
         return freeRows.isEmpty() ? rowLimit : freeRows.topInt();
@@ -77,9 +87,7 @@ public final class RowStorage {
     public int allocateRow() {
         int row;
         if (freeRows.isEmpty()) {
-            if (rowLimit == capacity) {
-                grow();
-            }
+            ensureCapacity(1);
             row = rowLimit++;
             liveRows.ensureCapacity(rowLimit);
         } else {
@@ -95,9 +103,7 @@ public final class RowStorage {
 
     /** Allocates {@code count} zeroed rows after all others, and sets their ids and addresses. */
     public void appendRows(int count, int[] rows, long[] addresses) {
-        while (capacity - rowLimit < count) {
-            grow();
-        }
+        ensureCapacity(count);
         liveRows.ensureCapacity(rowLimit + count);
         for (int index = 0; index < count; index++) {
             rows[index] = rowLimit + index;
@@ -212,6 +218,12 @@ public final class RowStorage {
         }
     }
 
+    private void ensureCapacity(int newRowCount) {
+        while (capacity - rowLimit < newRowCount + spareRowCount) {
+            grow();
+        }
+    }
+
     private void grow() {
         if (!regions.isEmpty()) {
             if (capacity % REGION_ROW_COUNT == 0) {
@@ -243,6 +255,7 @@ public final class RowStorage {
     private void commitHugePage() {
         Region region = regions.getLast();
         region.commit(region.getCommittedBytes() + Allocator.HUGE_PAGE_BYTES);
+        spareRowCount = (int) Math.min(rowLimit / 4, Allocator.HUGE_PAGE_BYTES / rowBytes);
         capacity = Math.toIntExact((regions.size() - 1L) * REGION_ROW_COUNT + region.getCommittedBytes() / rowBytes);
     }
 }

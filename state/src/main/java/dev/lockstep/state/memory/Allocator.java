@@ -79,6 +79,11 @@ public final class Allocator implements AutoCloseable {
         return new RegionSet(placement, residency);
     }
 
+    /** Returns whether another page fits the budget. */
+    public boolean hasRoom() {
+        return budget.hasRoom(Residency.WARM);
+    }
+
     /** Returns whether the caches of spilled rows may grow. */
     public boolean hasCacheRoom() {
         return budget.hasCacheRoom();
@@ -127,7 +132,7 @@ public final class Allocator implements AutoCloseable {
 
     private void release(long address, long sizeBytes) {
         if (isMapped(sizeBytes)) {
-            Libc.unmap(address, sizeBytes);
+            AddressSpace.freeRange(address, sizeBytes, false);
         } else {
             Libc.free(address);
         }

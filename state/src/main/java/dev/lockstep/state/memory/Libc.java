@@ -18,12 +18,14 @@ final class Libc {
     static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
     private static final int PROT_READ_WRITE = 0x3;
     private static final int PROT_READ_EXECUTE = 0x5;
-    private static final int MAP_SHARED_FIXED = 0x1 | 0x10;
+    private static final int MAP_FIXED = 0x10;
+    private static final int MAP_SHARED_FIXED = 0x1 | MAP_FIXED;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x2 | (IS_LINUX ? 0x20 | 0x4000 : 0x1000);
     private static final long MAP_FAILED = -1;
     private static final int MREMAP_MAYMOVE_FIXED = 0x1 | 0x2;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int O_RDWR = 2;
 
@@ -109,9 +111,7 @@ final class Libc {
             unmap(start, address - start);
         }
         unmap(address + sizeBytes, start + HUGE_PAGE_BYTES - address);
-        if (IS_LINUX) {
-            advise(address, sizeBytes, MADV_HUGEPAGE);
-        }
+        adviseHugePages(address, sizeBytes);
         return address;
     }
 
@@ -129,8 +129,19 @@ final class Libc {
         advise(address, sizeBytes, MADV_RANDOM);
     }
 
-    static boolean canMovePages() {
-        return IS_LINUX;
+    /** Replaces the mapping of a range by zeroed memory, as {@link #mapHugePages} maps it. */
+    static void remapZeroed(long address, long sizeBytes) {
+        map(address, sizeBytes, MAP_PRIVATE_ANONYMOUS | MAP_FIXED, -1, 0);
+        adviseHugePages(address, sizeBytes);
+    }
+
+    /** Frees the pages of a range that is not mapped from a file, which then reads as zeros. */
+    static void discardPages(long address, long sizeBytes) {
+        if (IS_LINUX) {
+            advise(address, sizeBytes, MADV_DONTNEED);
+        } else {
+            remapZeroed(address, sizeBytes);
+        }
     }
 
     /** Moves a mapping, with its resident pages, over the one at {@code targetAddress}. */
@@ -151,7 +162,7 @@ final class Libc {
         }
     }
 
-    static void unmap(long address, long sizeBytes) {
+    private static void unmap(long address, long sizeBytes) {
         call(() -> {
             MUNMAP.invokeExact(address, sizeBytes);
             return 0;
@@ -179,6 +190,12 @@ final class Libc {
             throw new OutOfMemoryError("mmap failed for sizeBytes=" + sizeBytes);
         }
         return result;
+    }
+
+    private static void adviseHugePages(long address, long sizeBytes) {
+        if (IS_LINUX) {
+            advise(address, sizeBytes, MADV_HUGEPAGE);
+        }
     }
 
     private static void advise(long address, long sizeBytes, int advice) {

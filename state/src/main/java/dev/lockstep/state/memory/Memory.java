@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 
 /**
@@ -15,6 +16,7 @@ import java.lang.reflect.Field;
  */
 public final class Memory {
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
     private static final MethodHandle GET_LONG = bindUnsafeMethod("getLong", long.class);
     private static final MethodHandle PUT_LONG = bindUnsafeMethod("putLong", long.class, long.class);
 
@@ -62,6 +64,10 @@ public final class Memory {
 
     public static void clear(long address, long sizeBytes) {
         ADDRESS_SPACE.asSlice(address, sizeBytes).fill((byte) 0);
+    }
+
+    static void addAtomically(long address, long addend) {
+        LONG_HANDLE.getAndAdd(ADDRESS_SPACE, address, addend);
     }
 
     public static void copy(long sourceAddress, long targetAddress, long sizeBytes) {

@@ -54,7 +54,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** Makes {@code sizeBytes} of memory resident now, so that the state of this process can grow by as much without faults. */
     public static void prefault(long sizeBytes) {
-        HugePagePool.addPages(Math.toIntExact(sizeBytes / Libc.HUGE_PAGE_BYTES));
+        HugePagePool.addSurplusPages(Math.toIntExact(sizeBytes / Libc.HUGE_PAGE_BYTES));
     }
 
     /** Returns the bytes of state that are held in memory, page cache aside. */

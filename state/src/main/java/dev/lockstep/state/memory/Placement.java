@@ -25,6 +25,7 @@ final class Placement {
     private final Set<RegionSet> sets = new LinkedHashSet<>();
     private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
     private final ReadBatch readBatch = new ReadBatch();
+    private long prefaultCount;
 
     Placement(MemoryBudget budget) {
         this.budget = budget;
@@ -36,6 +37,11 @@ final class Placement {
 
     ReadBatch getReadBatch() {
         return readBatch;
+    }
+
+    /** Shards that restore side by side number their pages alike, so each gets its first pages first. */
+    void submitPrefault(Runnable action) {
+        Prefaulter.submit(++prefaultCount, action);
     }
 
     void addSet(RegionSet set) {
@@ -76,9 +82,7 @@ final class Placement {
                 count++) {
             cacheEvictions.remove().run();
         }
-        for (int count = 0;
-                count < MAX_LOADS_PER_STEP && budget.getSpilledBytes() > 0 && Libc.canMovePages();
-                count++) {
+        for (int count = 0; count < MAX_LOADS_PER_STEP && budget.getSpilledBytes() > 0; count++) {
             findLoadCandidate()
                     .filter(set -> budget.hasHeadroom() || tryDisplaceFor(set))
                     .ifPresent(RegionSet::loadPage);

@@ -18,14 +18,16 @@ public final class Region {
     /** For each committed huge page, its offset in the spill file or {@link #RESIDENT}. */
     private final LongArrayList fileOffsets = new LongArrayList();
 
-    private int movedPageCount;
+    private volatile boolean isFreed;
 
     Region(RegionSet set, Placement placement, long minimumCapacityBytes) {
         this.set = set;
         this.placement = placement;
         this.budget = placement.getBudget();
         this.capacityBytes = Math.ceilDiv(minimumCapacityBytes, Libc.HUGE_PAGE_BYTES) * Libc.HUGE_PAGE_BYTES;
-        this.address = Libc.mapHugePages(capacityBytes);
+        this.address = capacityBytes == Libc.HUGE_PAGE_BYTES && budget.hasRoom(set.getResidency())
+                ? HugePagePool.takePage()
+                : AddressSpace.reserveRange(capacityBytes);
     }
 
     public long getAddress() {
@@ -40,15 +42,16 @@ public final class Region {
         return fileOffsets.size() * Libc.HUGE_PAGE_BYTES;
     }
 
-    /** Makes at least the first {@code sizeBytes} usable. Newly committed memory is zeroed. */
+    /** Makes at least the first {@code sizeBytes} usable. Newly committed memory is zeroed. Other threads start to fault it in, so commit it before it is needed. */
     public void commit(long sizeBytes) {
         while (getCommittedBytes() < sizeBytes) {
             long pageAddress = address + getCommittedBytes();
             long fileOffset = placement.makeRoom(set) ? RESIDENT : budget.trySpillPage(pageAddress, false);
             fileOffsets.add(fileOffset);
             countPage(fileOffset, 1);
-            if (fileOffset == RESIDENT && HugePagePool.tryMovePageTo(pageAddress)) {
-                movedPageCount++;
+            if (fileOffset == RESIDENT
+                    && (capacityBytes == Libc.HUGE_PAGE_BYTES || !HugePagePool.tryMoveSurplusPageTo(pageAddress))) {
+                placement.submitPrefault(() -> touchPage(pageAddress));
             }
         }
     }
@@ -82,21 +85,27 @@ public final class Region {
         int index = findSpilledPage();
         long pageAddress = address + index * Libc.HUGE_PAGE_BYTES;
         set.startRead(pageAddress, Libc.HUGE_PAGE_BYTES);
-        long copyAddress = HugePagePool.takePage();
-        Memory.copy(pageAddress, copyAddress, Libc.HUGE_PAGE_BYTES);
-        Libc.movePages(copyAddress, pageAddress, Libc.HUGE_PAGE_BYTES);
+        byte[] content = Memory.getBytes(pageAddress, (int) Libc.HUGE_PAGE_BYTES);
+        Libc.remapZeroed(pageAddress, Libc.HUGE_PAGE_BYTES);
+        Memory.putBytes(pageAddress, content);
         budget.freeSpilledPage(fileOffsets.set(index, RESIDENT));
         set.addPages(1, -1);
     }
 
-    void unmap() {
-        Libc.unmap(address, capacityBytes);
-        HugePagePool.forgetMovedPages(movedPageCount);
+    void free() {
+        isFreed = true;
+        AddressSpace.freeRange(address, capacityBytes, hasSpilledPage());
         for (long fileOffset : fileOffsets) {
             countPage(fileOffset, -1);
             if (fileOffset != RESIDENT) {
                 budget.freeSpilledPage(fileOffset);
             }
+        }
+    }
+
+    private void touchPage(long pageAddress) {
+        if (!isFreed) {
+            Prefaulter.touchPage(pageAddress);
         }
     }
 

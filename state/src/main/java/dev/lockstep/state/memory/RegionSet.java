@@ -27,7 +27,7 @@ public final class RegionSet {
 
     public void freeRegion(Region region) {
         if (regions.remove(region)) {
-            region.unmap();
+            region.free();
         }
         if (regions.isEmpty()) {
             placement.removeSet(this);
