@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  */
 public final class RowSnapshot {
     private static final int MAX_CATCH_UP_ENTRY_COUNT = 1 << 17;
-    private static final int NO_ENTRY = -1;
+    
     private static final int ROW_BITS = Integer.SIZE - 1;
 
     private final StateStore store;
@@ -30,11 +30,7 @@ public final class RowSnapshot {
     private final UndoLog undoLog;
     private final long timestamp;
 
-    /** Chains of undo entries by row, newest first. */
-    private final Int2IntMap newestEntryByRow = new Int2IntOpenHashMap();
-
-    private final LongArrayList entryAddresses = new LongArrayList();
-    private final IntArrayList previousEntries = new IntArrayList();
+    private final UndoIndex undoIndex = new UndoIndex();
 
     /** {@code position << ROW_BITS | row} of each removal since the timestamp. */
     private final LongSortedSet removals = new LongAVLTreeSet();
@@ -47,7 +43,7 @@ public final class RowSnapshot {
         this.undoLog = Objects.requireNonNull(table.getUndoLog(), "the table is not versioned");
         this.timestamp = timestamp;
         this.indexedTimestamp = timestamp;
-        newestEntryByRow.defaultReturnValue(NO_ENTRY);
+        
     }
 
     /**
@@ -72,10 +68,10 @@ public final class RowSnapshot {
         return indexedTimestamp == store.getTimestamp();
     }
 
-    /** Returns the number of undo entries that this snapshot indexes on the heap. */
+    /** Returns the number of merged undo entries that this snapshot holds on the heap. */
     public int getEntryCount() {
-        return entryAddresses.size();
-    }
+        return undoIndex.getLinkCount();
+}
 
     /**
      * Appends the key and value columns of about {@code rowCount} rows, from {@code fromPosition} on.
@@ -117,7 +113,7 @@ public final class RowSnapshot {
         }
         undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
             if (UndoLog.getCode(entry) == UndoLog.REMOVED
-                    && prefixes.contains(readRemovedWords(entry, new long[prefixes.getFirst().length]))) {
+                    && prefixes.contains(UndoLog.readRemovedWords(entry, new long[prefixes.getFirst().length]))) {
                 candidates.add(UndoLog.getRow(entry));
             }
         });
@@ -126,10 +122,9 @@ public final class RowSnapshot {
 
     private void indexEntry(long entry) {
         int row = UndoLog.getRow(entry);
-        previousEntries.add(newestEntryByRow.put(row, entryAddresses.size()));
-        entryAddresses.add(entry);
+        undoIndex.addEntry(entry);
         if (UndoLog.getCode(entry) == UndoLog.REMOVED) {
-            long[] key = readRemovedWords(entry, new long[table.getLayout().keyWidth()]);
+            long[] key = UndoLog.readRemovedWords(entry, new long[table.getLayout().keyWidth()]);
             removals.add(table.getPosition(key) << ROW_BITS | row);
         }
     }
@@ -143,7 +138,7 @@ public final class RowSnapshot {
             if (row >= rowLimit) {
                 continue;
             }
-            if (!newestEntryByRow.containsKey(row)) {
+            if (!undoIndex.hasChanged(row)) {
                 rows[unchangedCount++] = row;
             } else if (restoreRow(row, words) && isSelected.test(words)) {
                 result.appendRow(words, 1);
@@ -154,23 +149,9 @@ public final class RowSnapshot {
 
     /** Sets {@code words} to the row at the timestamp, and returns whether it existed then. */
     private boolean restoreRow(int row, long[] words) {
-        boolean isLive = true;
-        Arrays.setAll(words, column -> table.get(row, column));
-        for (int index = newestEntryByRow.get(row); index != NO_ENTRY; index = previousEntries.getInt(index)) {
-            long entry = entryAddresses.getLong(index);
-            int code = UndoLog.getCode(entry);
-            isLive = code != UndoLog.INSERTED;
-            if (code == UndoLog.REMOVED) {
-                readRemovedWords(entry, words);
-            } else if (isLive) {
-                words[code] += UndoLog.getDifference(entry);
-            }
+        for (int column = 0; column < words.length; column++) {
+            words[column] = table.get(row, column);
         }
-        return isLive;
-    }
-
-    private static long[] readRemovedWords(long entry, long[] words) {
-        Arrays.setAll(words, column -> UndoLog.getRemovedWord(entry, column));
-        return words;
+        return undoIndex.restoreRow(row, words);
     }
 }

@@ -227,8 +227,12 @@ final class UndoLog {
         return difference == OVERFLOW ? Memory.getWord(entry, 1) : difference;
     }
 
-    static long getRemovedWord(long entry, int column) {
-        return Memory.getWord(entry, 1 + column);
+    /** Fills {@code words} with the first words of a removed row, and returns it. */
+    static long[] readRemovedWords(long entry, long[] words) {
+        for (int column = 0; column < words.length; column++) {
+            words[column] = Memory.getWord(entry, 1 + column);
+        }
+        return words;
     }
 
     private static long getStepTimestamp(long entry) {
