@@ -1,13 +1,10 @@
 package dev.lockstep.state;
 
 import dev.lockstep.core.Batch;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +19,7 @@ import java.util.function.Predicate;
  */
 public final class RowSnapshot {
     private static final int MAX_CATCH_UP_ENTRY_COUNT = 1 << 17;
-    
+
     private static final int ROW_BITS = Integer.SIZE - 1;
 
     private final StateStore store;
@@ -43,7 +40,6 @@ public final class RowSnapshot {
         this.undoLog = Objects.requireNonNull(table.getUndoLog(), "the table is not versioned");
         this.timestamp = timestamp;
         this.indexedTimestamp = timestamp;
-        
     }
 
     /**
@@ -71,7 +67,7 @@ public final class RowSnapshot {
     /** Returns the number of merged undo entries that this snapshot holds on the heap. */
     public int getEntryCount() {
         return undoIndex.getLinkCount();
-}
+    }
 
     /**
      * Appends the key and value columns of about {@code rowCount} rows, from {@code fromPosition} on.
@@ -124,7 +120,8 @@ public final class RowSnapshot {
         int row = UndoLog.getRow(entry);
         undoIndex.addEntry(entry);
         if (UndoLog.getCode(entry) == UndoLog.REMOVED) {
-            long[] key = UndoLog.readRemovedWords(entry, new long[table.getLayout().keyWidth()]);
+            long[] key =
+                    UndoLog.readRemovedWords(entry, new long[table.getLayout().keyWidth()]);
             removals.add(table.getPosition(key) << ROW_BITS | row);
         }
     }

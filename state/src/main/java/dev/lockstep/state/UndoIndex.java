@@ -3,6 +3,7 @@ package dev.lockstep.state;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /**
  * The net effect, by row, of the undo entries after a timestamp. A row has a chain with at most one link for each updated
  * column and one for its first insertion or removal, so restoring it costs the same however often it has changed.

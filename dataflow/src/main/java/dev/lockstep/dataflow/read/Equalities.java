@@ -1,19 +1,25 @@
 package dev.lockstep.dataflow.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.Evaluator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that a filter requires to equal a constant, or one of a list. Equality compares words, so a constant's word
@@ -23,6 +29,9 @@ final class Equalities {
     private static final int MAX_PREFIX_COUNT = 1024;
 
     private final Map<Integer, List<Expression>> constantsByColumn = new HashMap<>();
+
+    /** The words that one column may have. */
+    record KeySet(int column, LongSet words) {}
 
     private record Equality(int column, Expression constant) {}
 
@@ -65,6 +74,18 @@ final class Equalities {
         return Lists.cartesianProduct(wordsByElement).stream()
                 .map(Longs::toArray)
                 .toList();
+    }
+
+    /** Returns the keys of a filter that only compares one column with constants, none of them NULL or an error. */
+    static @Nullable KeySet findKeySet(Expression filter, ValuePool pool) {
+        Map<Integer, List<Expression>> constants = new Equalities(filter).constantsByColumn;
+        if (filter instanceof Expression.And || constants.isEmpty()) {
+            return null;
+        }
+        int column = constants.keySet().iterator().next();
+        LongSet words = LongOpenHashSet.toSet(requireNonNull(constants.get(column)).stream()
+                .mapToLong(constant -> Evaluator.evaluateConstant(constant, pool)));
+        return words.longStream().anyMatch(Words::isNullOrError) ? null : new KeySet(column, words);
     }
 
     private static Optional<Equality> matchEquality(Expression expression) {

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
@@ -11,6 +13,7 @@ import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Filters and projects a relation's rows into a page. */
 final class PageBuilder implements AutoCloseable {
@@ -20,7 +23,11 @@ final class PageBuilder implements AutoCloseable {
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private final ValuePool pool;
-    private final RowSelector selector;
+
+    /** A list of keys costs one probe for each row, and no compilation. Any other filter has a selector. */
+    private final Equalities.@Nullable KeySet keys;
+
+    private final @Nullable RowSelector selector;
     private final int[] columns;
     private final Batch output;
     private long examinedRowCount;
@@ -30,7 +37,8 @@ final class PageBuilder implements AutoCloseable {
     PageBuilder(ReadRequest request, long scanRowCount, ValuePool pool) {
         Expression predicate = Expressions.bindNow(request.filter(), request.timestamp());
         this.pool = pool;
-        this.selector = new RowSelector(predicate, scanRowCount, pool);
+        this.keys = Equalities.findKeySet(predicate, pool);
+        this.selector = keys == null ? new RowSelector(predicate, scanRowCount, pool) : null;
         this.columns = Ints.toArray(request.columns());
         this.output = new Batch(columns.length);
     }
@@ -46,10 +54,30 @@ final class PageBuilder implements AutoCloseable {
 
     /** Adds the rows that pass the filter, and throws the error of a row for which the filter fails. */
     void addRows(Batch rows) {
+        if (selector != null) {
+            addSelectedRows(rows, selector);
+            return;
+        }
+        long[] words = rows.getColumn(requireNonNull(keys).column());
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (Words.isError(words[row])) {
+                throw createFilterFailure(words[row]);
+            }
+            if (keys.words().contains(words[row])) {
+                addRow(rows, row);
+            }
+        }
+    }
+
+    private static LockstepException createFilterFailure(long errorWord) {
+        ErrorCode code = Words.toError(errorWord);
+        return LockstepException.format(code, "the filter fails for a row with error=%s", code.getWireName());
+    }
+
+    private void addSelectedRows(Batch rows, RowSelector selector) {
         selector.selectRows(rows);
         if (!selector.getErrors().isEmpty()) {
-            ErrorCode code = Words.toError(selector.getErrors().getWord(0, 0));
-            throw LockstepException.format(code, "the filter fails for a row with error=%s", code.getWireName());
+            throw createFilterFailure(selector.getErrors().getWord(0, 0));
         }
         for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
             addRow(rows, (int) selector.getMatches().getWeight(index));
@@ -58,7 +86,9 @@ final class PageBuilder implements AutoCloseable {
 
     @Override
     public void close() {
-        selector.close();
+        if (selector != null) {
+            selector.close();
+        }
     }
 
     ReadPage build(long nextPosition, List<ViewError> errors) {

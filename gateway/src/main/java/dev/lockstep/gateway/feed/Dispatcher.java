@@ -52,7 +52,7 @@ final class Dispatcher {
         this.context = context;
         this.writabilityWaiter = writabilityWaiter;
         this.live = createFanOut(0);
-        this.nearBacklog = new Backlog(0, "feed-near", 1);
+        this.nearBacklog = new Backlog(0, "feed-near", 3);
         this.gapExecutor = nearBacklog.freeSlots.getFirst().getFirst();
         this.farBacklog = new Backlog(GATHER_QUIET_MILLIS, "feed-history", 2);
     }

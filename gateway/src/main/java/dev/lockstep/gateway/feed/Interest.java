@@ -1,7 +1,6 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.expression.Expressions;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.ViewSelection;
 import java.util.stream.Stream;
@@ -19,11 +18,9 @@ record Interest(int viewId, int columnIndex, long keyHash) {
     }
 
     static Interest of(FeedView view) {
-        if (view.filter() == null) {
-            return ofWholeView(view.id());
-        }
+
         ValuePool pool = new ValuePool();
-        Topic.Key key = Topic.findKey(Expressions.splitConjuncts(view.filter()), pool);
+        Topic.Key key = Topic.findKey(view, pool);
         return key == null ? ofWholeView(view.id()) : new Interest(view.id(), key.columnIndex(), pool.hash(key.word()));
     }
 

@@ -13,13 +13,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** All rows of a view at one timestamp, from which many filtered snapshots are cut. Confined to one thread. */
-final class WholeView {
+/** Rows of a view at one timestamp, from which many filtered snapshots are cut. Confined to one thread. */
+final class SharedRows {
     private final Batch rows;
     private final ValuePool pool = new ValuePool();
     private final Map<Integer, Long2ObjectOpenHashMap<IntArrayList>> indexesByColumn = new HashMap<>();
 
-    WholeView(int columnCount) {
+    SharedRows(int columnCount) {
         this.rows = new Batch(columnCount);
     }
 

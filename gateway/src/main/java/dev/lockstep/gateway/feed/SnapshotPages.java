@@ -2,10 +2,13 @@ package dev.lockstep.gateway.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
@@ -13,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,14 +33,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads and encodes the pages of snapshots. A bounded number of reads run at once.
  * Subscribers with the same view, filter, format and timestamp share each page through a bounded cache,
- * and a view that is requested with several filters is read once, whole, unless it is large. Confined to the live thread.
+ * and a view that is requested with several filters is read once for all of them, unless that is too large.
+ * Confined to the live thread.
  */
 final class SnapshotPages {
     /** A page waits for the end of a step, so latency alone would limit fewer reads; workers bound their share. */
     private static final int MAX_CONCURRENT_READS = 48;
 
     private static final long MAX_CACHED_BYTES = 32 << 20;
-    private static final long MAX_WHOLE_VIEW_BYTES = 4 << 20;
+    private static final long MAX_SHARED_READ_BYTES = 4 << 20;
+
+    /** Workers look up at most this many keys of one read in an index. */
+    private static final int MAX_SHARED_KEY_COUNT = 1024;
+
     private static final long ENTRY_OVERHEAD_BYTES = 1024;
 
     record Key(FeedView view, FeedFormat format, long timestamp, int pageIndex) {}
@@ -50,11 +57,13 @@ final class SnapshotPages {
         }
     }
 
+    private record KeyedRead(Key key, Expression equality) {}
+
     private final FeedContext context;
     private final Executor encoder;
     private final Map<Key, CompletableFuture<Page>> pagesInProgress = new HashMap<>();
     private final SequencedMap<Key, Page> cachedPages = new LinkedHashMap<>();
-    private final Set<Integer> largeViewIds = new HashSet<>();
+
     private final Deque<Runnable> queuedReads = new ArrayDeque<>();
     private long cachedBytes;
     private int runningReadCount;
@@ -82,13 +91,32 @@ final class SnapshotPages {
                 }
             }
         }
-        keysByViewId.forEach((viewId, keys) -> {
-            if (keys.size() > 1 && !largeViewIds.contains(viewId)) {
-                readSharedView(List.copyOf(keys));
+        keysByViewId.values().forEach(this::readFirstPages);
+    }
+
+    /** Reads one view: the filters with a key by lists of their keys, and the others from all rows. */
+    private void readFirstPages(Set<Key> keys) {
+        Map<Integer, List<KeyedRead>> readsByColumn = new TreeMap<>();
+        List<Key> unkeyed = new ArrayList<>();
+        ValuePool pool = new ValuePool();
+        for (Key key : keys) {
+            Topic.Key rowKey = Topic.findKey(key.view(), pool);
+            if (rowKey == null) {
+                unkeyed.add(key);
             } else {
-                keys.forEach(this::readFirstPage);
+                readsByColumn
+                        .computeIfAbsent(rowKey.columnIndex(), _ -> new ArrayList<>())
+                        .add(new KeyedRead(key, rowKey.equality()));
             }
-        });
+        }
+        readSharedRows(unkeyed, null);
+        for (List<KeyedRead> columnReads : readsByColumn.values()) {
+            for (List<KeyedRead> reads : Lists.partition(columnReads, MAX_SHARED_KEY_COUNT)) {
+                readSharedRows(
+                        Lists.transform(reads, KeyedRead::key),
+                        Expressions.or(Lists.transform(reads, KeyedRead::equality)));
+            }
+        }
     }
 
     private void readFirstPage(Key key) {
@@ -115,44 +143,44 @@ final class SnapshotPages {
                 failure -> requireNonNull(pagesInProgress.remove(key)).completeExceptionally(failure));
     }
 
-    /** If the whole view is too large or anything fails, each filter is read by itself. */
-    private void readSharedView(List<Key> keys) {
+    /** Cuts the pages from the rows that pass sharedFilter. If those are too many or anything fails, each is read by itself. */
+    private void readSharedRows(List<Key> keys, @Nullable Expression sharedFilter) {
+        if (keys.size() <= 1) {
+            keys.forEach(this::readFirstPage);
+            return;
+        }
         FeedView view = keys.getFirst().view();
         long timestamp = keys.getFirst().timestamp();
         enqueueRead(
-                () -> readWholeView(
-                                new WholeView(view.columns().size()),
+                () -> collectRows(
+                                new SharedRows(view.columns().size()),
                                 context.source()
                                         .readSnapshot(
-                                                new FeedView(view.id(), view.name(), view.columns(), null), timestamp))
-                        .thenApplyAsync(whole -> cutPages(whole, keys), encoder),
+                                                new FeedView(view.id(), view.name(), view.columns(), sharedFilter),
+                                                timestamp))
+                        .thenApplyAsync(shared -> cutPages(shared, keys), encoder),
                 pages -> IntStream.range(0, keys.size())
                         .forEach(index -> completePage(keys.get(index), pages.get(index))),
-                failure -> {
-                    if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED) {
-                        largeViewIds.add(view.id());
-                    }
-                    keys.forEach(this::readFirstPage);
-                });
+                _ -> keys.forEach(this::readFirstPage));
     }
 
-    private CompletableFuture<WholeView> readWholeView(WholeView whole, CompletableFuture<RowPage> page) {
+    private CompletableFuture<SharedRows> collectRows(SharedRows shared, CompletableFuture<RowPage> page) {
         return page.thenComposeAsync(
                 rows -> {
-                    whole.appendPage(rows);
-                    checkSize(whole.getSizeBytes(), MAX_WHOLE_VIEW_BYTES);
+                    shared.appendPage(rows);
+                    checkSize(shared.getSizeBytes(), MAX_SHARED_READ_BYTES);
                     return rows.nextPage() == null
-                            ? CompletableFuture.completedFuture(whole)
-                            : readWholeView(whole, rows.nextPage().get());
+                            ? CompletableFuture.completedFuture(shared)
+                            : collectRows(shared, rows.nextPage().get());
                 },
                 encoder);
     }
 
-    private static List<Page> cutPages(WholeView whole, List<Key> keys) {
+    private static List<Page> cutPages(SharedRows shared, List<Key> keys) {
         List<Page> pages = new ArrayList<>();
         long sizeBytes = 0;
         for (Key key : keys) {
-            pages.add(new Page(whole.encodeRows(key.view(), key.format(), key.timestamp()), null));
+            pages.add(new Page(shared.encodeRows(key.view(), key.format(), key.timestamp()), null));
             sizeBytes += pages.getLast().getSizeBytes();
             checkSize(sizeBytes, MAX_CACHED_BYTES);
         }

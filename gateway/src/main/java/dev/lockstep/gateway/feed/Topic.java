@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A view with a filter. An equality between a column and a constant becomes the topic's key in an index. */
 final class Topic {
-    /** The rows whose column at columnIndex holds word. */
-    record Key(int columnIndex, long word) {}
+    /** The rows whose column at columnIndex holds word, which are those that pass equality. */
+    record Key(int columnIndex, long word, Expression equality) {}
 
     final FeedView view;
     final @Nullable Key key;
@@ -38,7 +38,7 @@ final class Topic {
         this.view = view;
         Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
         List<Expression> conjuncts = Expressions.splitConjuncts(filter);
-        this.key = findKey(conjuncts, pool);
+        this.key = findKey(view, pool);
         this.residual = conjuncts.size() > (key == null ? 0 : 1)
                 ? createResidual(filter, view.columns().size())
                 : null;
@@ -79,12 +79,14 @@ final class Topic {
     }
 
     /** A fallible conjunct needs no special care: where the key is false, AND discards its error. */
-    static @Nullable Key findKey(List<Expression> conjuncts, ValuePool pool) {
-        return conjuncts.stream()
-                .map(conjunct -> findKey(conjunct, pool))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+    static @Nullable Key findKey(FeedView view, ValuePool pool) {
+        return view.filter() == null
+                ? null
+                : Expressions.splitConjuncts(view.filter()).stream()
+                        .map(conjunct -> findKey(conjunct, pool))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
     }
 
     private static @Nullable Key findKey(Expression conjunct, ValuePool pool) {
@@ -95,7 +97,7 @@ final class Topic {
             if (call.arguments().get(side) instanceof Expression.ColumnReference column
                     && ConstantFolder.fold(call.arguments().get(1 - side)) instanceof Expression.Literal literal
                     && literal.value() != null) {
-                return new Key(column.index(), Values.toWord(literal.value(), literal.type(), pool));
+                return new Key(column.index(), Values.toWord(literal.value(), literal.type(), pool), call);
             }
         }
         return null;

@@ -47,6 +47,11 @@ public final class WorkerClient {
     private static final Duration TOPOLOGY_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration LOOKUP_HEDGE_DELAY = Duration.ofMillis(30);
     private static final Duration SCAN_HEDGE_DELAY = Duration.ofMillis(150);
+
+    /** An old cursor means full pages, perhaps from disk, and hedging those would double the work of a storm. */
+    private static final long MAX_HISTORY_HEDGE_MILLIS = 1_000;
+
+    private static final long MIN_HISTORY_HEDGE_MILLIS = 150;
     private static final long RETRY_TIMEOUT_MILLIS = 10_000;
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
@@ -106,9 +111,18 @@ public final class WorkerClient {
             return CompletableFuture.completedFuture(List.of());
         }
 
+        long lagMillis = liveOutput.getPublishedTimestamp() - afterTimestamp;
+        long hedgeDelayMillis = Math.clamp(lagMillis / 10, MIN_HISTORY_HEDGE_MILLIS, MAX_HISTORY_HEDGE_MILLIS);
         return callWithRetries(layout -> {
             GroupRange range = getRootRange(layout);
-            return new HistoryRequest(layout.generation(), range, selection, afterTimestamp, maxBytes, isForFeed)
+            return new HistoryRequest(
+                            layout.generation(),
+                            range,
+                            selection,
+                            afterTimestamp,
+                            maxBytes,
+                            isForFeed,
+                            hedgeDelayMillis)
                     .gatherPages(caller, layout, range.split(layout.getGroupCount()), List.of())
                     .thenApply(HistoryPage::timestamps);
         });

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedHistory {
     private static final long CHUNK_BYTES = 4 << 20;
     private static final int MAX_PARALLEL_CHUNK_COUNT = 8;
-    private static final long RECENT_MILLIS = 60_000;
+    private static final long RECENT_MILLIS = 45_000;
     private static final long MAX_SERVICE_MILLIS_PER_TIMESTAMP = 1_000;
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
@@ -161,13 +161,13 @@ public final class FeedHistory {
                 ErrorCode.CURSOR_EXPIRED, "cursor=%d is older than the retained feed history", cursor);
     }
 
-    /** Gateways that catch up or whose subscribers reconnect all read the same recent chunks. */
+    /** Gateways whose subscribers reconnect all read the recent chunks. These share their bytes with the unsaved ones. */
     private void cacheChunk(HistoryChunk sealed) {
         recentChunks.add(sealed.copyInMemory());
         long sizeBytes =
                 recentChunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum();
         while (!recentChunks.isEmpty()
-                && (sizeBytes > budgetBytes / 2
+                && (sizeBytes > budgetBytes * 3 / 2
                         || serviceMillis - recentChunks.element().endServiceMillis() > RECENT_MILLIS)) {
             sizeBytes -= recentChunks.remove().getMemoryBytes();
         }
@@ -183,9 +183,9 @@ public final class FeedHistory {
         }
     }
 
-    /** Reads, in parallel, as many consecutive chunks as {@code maxBytes} would hold without a selection. */
+    /** Reads, in parallel, as many consecutive chunks as {@code maxBytes} would hold if half of their rows are selected. */
     private CompletableFuture<HistoryPage> readChunks(ViewSelection selection, long cursor, long maxBytes) {
-        int chunkCount = Math.clamp(maxBytes / CHUNK_BYTES, 1, MAX_PARALLEL_CHUNK_COUNT);
+        int chunkCount = Math.clamp(2 * maxBytes / CHUNK_BYTES, 1, MAX_PARALLEL_CHUNK_COUNT);
         List<CompletableFuture<HistoryPage>> reads = new ArrayList<>();
         List<Long> ends = new ArrayList<>();
         for (long start = cursor; start < completedTimestamp && reads.size() < chunkCount; start = ends.getLast()) {

@@ -23,11 +23,10 @@ public record HistoryRequest(
         ViewSelection selection,
         long afterTimestamp,
         long maxBytes,
-        boolean isForFeed) {
+        boolean isForFeed,
+        long hedgeDelayMillis) {
     public static final RpcType<HistoryRequest, HistoryPage> TYPE =
             RpcType.of(330, Lane.BULK, HistoryRequest.class, HistoryPage.class);
-
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(250);
 
     /** Each group may send this multiple of an even share, because views are not spread evenly. */
     private static final int SKEW_FACTOR = 2;
@@ -41,8 +40,14 @@ public record HistoryRequest(
         List<CompletableFuture<HistoryPage>> pages = new ArrayList<>(localPages);
         for (GroupRange part : parts) {
             HistoryRequest request = new HistoryRequest(
-                    generation, part, selection, afterTimestamp, getShareBytes(part.count()), isForFeed);
-            pages.add(caller.call(layout.getReplicas(part.head()), TYPE, request, HEDGE_DELAY));
+                    generation,
+                    part,
+                    selection,
+                    afterTimestamp,
+                    getShareBytes(part.count()),
+                    isForFeed,
+                    hedgeDelayMillis);
+            pages.add(caller.call(layout.getReplicas(part.head()), TYPE, request, Duration.ofMillis(hedgeDelayMillis)));
         }
         return Futures.collectAll(pages)
                 .thenApply(results -> HistoryPage.merge(results).truncate(maxBytes));
