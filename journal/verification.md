@@ -53,3 +53,7 @@ waited until `AS OF` could not fail. We read all of it again for other ways in w
 
 The second schema, `telecom`, showed two mistakes of the model, not of the engine: an upsert is an update, which keeps an
 overflow error, and a filter on an ad hoc query may reject the offending row.
+
+The rule for old timestamps first gave each attempt 5 s. That failed two runs in which an `AS OF` read was slow, not
+refused: after a restore it is reconstructed from the history, which took 8 to 11 s at 15,000 transactions/s, and each
+retry started again. No promise bounds that time, so retries now wait for the whole 20 s, and slow reads are logged.

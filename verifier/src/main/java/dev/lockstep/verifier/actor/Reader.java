@@ -1,6 +1,7 @@
 package dev.lockstep.verifier.actor;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
 import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Promise;
@@ -54,9 +55,11 @@ public final class Reader implements Actor {
         ReadRequest request = createRequest();
         if (mode == ReadRequest.Mode.AS_OF) {
             new RequestRetrier(context, random)
-                    .retryUntilAnswered("AS OF " + request.timestamp(), () -> sendRequest(request));
+                    .retryUntilAnswered(
+                            "a read of %s AS OF %d".formatted(request.selections(), request.timestamp()),
+                            (gateway, timeout) -> sendRequest(request, gateway, timeout));
         } else {
-            sendRequest(request);
+            sendRequest(request, context.pickGateway(random), Context.READ_TIMEOUT);
         }
     }
 
@@ -76,15 +79,20 @@ public final class Reader implements Actor {
         return random.nextInt(20) == 0 && context.canScanTables() ? selection.toAdHoc() : selection;
     }
 
-    private void sendRequest(ReadRequest request) throws IOException, InterruptedException {
-        Gateway gateway = context.pickGateway(random);
+    private void sendRequest(ReadRequest request, Gateway gateway, Duration timeout)
+            throws IOException, InterruptedException {
         boolean usesSql = random.nextBoolean();
         String source = "a %s read over %s on %s".formatted(mode, usesSql ? "SQL" : "HTTP", gateway);
-        try (ReadConnection connection = usesSql ? gateway.openSql(Context.READ_TIMEOUT) : gateway.openHttp()) {
+        try (ReadConnection connection = usesSql ? gateway.openSql(timeout) : gateway.openHttp(timeout)) {
             long lowerTimestamp = findLowerTimestamp(request, connection);
             try {
+                Stopwatch stopwatch = Stopwatch.createStarted();
                 recordResult(source, request, lowerTimestamp, connection.readRelations(request));
                 context.findings().incrementCount(getCountName(mode, usesSql));
+                if (stopwatch.elapsed().compareTo(Context.READ_TIMEOUT) > 0) {
+                    context.findings().incrementCount("slow_reads");
+                    context.findings().logMessage("%s took %s: %s".formatted(source, stopwatch, request));
+                }
             } catch (RequestException failure) {
                 recordRefusal(source, request, lowerTimestamp, failure);
             }

@@ -38,7 +38,10 @@ public final class ReferenceSubscriber implements Actor {
         Gateway gateway = context.pickGateway(random);
         String source = "the reference feed on " + gateway;
         try (Feed feed = gateway.getHttp()
-                .openFeed(new FeedRequest(selections, cursor, 0, state.isResumable()), random.nextBoolean())) {
+                .openFeed(
+                        new FeedRequest(selections, cursor, 0, state.isResumable()),
+                        random.nextBoolean(),
+                        Context.READ_TIMEOUT)) {
             for (int count = random.nextInt(MAX_EVENTS_PER_CONNECTION); count >= 0; count--) {
                 FeedEvent event = feed.readEvent();
                 context.timing().recordReceipt(event.timestamp(), System.nanoTime());

@@ -1,6 +1,7 @@
 package dev.lockstep.verifier.actor;
 
 import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.protocol.Gateway;
 import dev.lockstep.verifier.protocol.RequestException;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,23 +12,25 @@ import java.util.Random;
  * retryable errors.
  */
 record RequestRetrier(Context context, Random random) {
-    /** How long a request may keep failing while every strict read succeeds. */
+    /** How long a request may keep failing while strict reads succeed on the same gateways. */
     private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(20);
 
     interface Request {
-        void sendRequest() throws IOException, InterruptedException;
+        void sendRequest(Gateway gateway, Duration timeout) throws IOException, InterruptedException;
     }
 
     void retryUntilAnswered(String description, Request request) throws IOException, InterruptedException {
         long servingSinceNanos = System.nanoTime();
-        while (true) {
+        // The first attempt soon leaves a paused gateway. The later ones wait for a slow answer, which is no refusal.
+        for (Duration timeout = Context.READ_TIMEOUT; ; timeout = MAX_REFUSAL_DURATION) {
+            Gateway gateway = context.pickGateway(random);
             try {
-                request.sendRequest();
+                request.sendRequest(gateway, timeout);
                 return;
             } catch (IOException failure) {
                 RequestException.throwIfPermanent(failure);
                 context.findings().incrementCount("retryable_failures");
-                if (!isServing()) {
+                if (!isServing(gateway)) {
                     servingSinceNanos = System.nanoTime();
                 } else if (System.nanoTime() - servingSinceNanos > MAX_REFUSAL_DURATION.toNanos()) {
                     context.findings()
@@ -42,9 +45,9 @@ record RequestRetrier(Context context, Random random) {
         }
     }
 
-    private boolean isServing() throws IOException, InterruptedException {
+    private boolean isServing(Gateway gateway) throws IOException, InterruptedException {
         try {
-            return context.readStrictTimestamp(context.pickGateway(random)) > 0;
+            return context.readStrictTimestamp(gateway) > 0;
         } catch (IOException failure) {
             RequestException.throwIfPermanent(failure);
             return false;

@@ -68,7 +68,11 @@ public final class Subscriber implements Actor {
             return;
         }
         if (!state.hasSnapshot() || random.nextInt(5) == 0) {
-            followFeed(FeedState.createEmpty(context.pickSelections(random)), this::setState);
+            followFeed(
+                    FeedState.createEmpty(context.pickSelections(random)),
+                    context.pickGateway(random),
+                    Context.READ_TIMEOUT,
+                    this::setState);
         } else {
             resumeFeed(() -> state, this::setState);
         }
@@ -88,12 +92,12 @@ public final class Subscriber implements Actor {
             throws IOException, InterruptedException {
         new RequestRetrier(context, random)
                 .retryUntilAnswered(
-                        "a feed that resumes " + initialState.get(), () -> followFeed(initialState.get(), listener));
+                        "a feed that resumes " + initialState.get(),
+                        (gateway, timeout) -> followFeed(initialState.get(), gateway, timeout, listener));
     }
 
-    private void followFeed(FeedState initialState, Consumer<FeedState> listener)
+    private void followFeed(FeedState initialState, Gateway gateway, Duration timeout, Consumer<FeedState> listener)
             throws IOException, InterruptedException {
-        Gateway gateway = context.pickGateway(random);
         Transport transport = Transport.values()[random.nextInt(Transport.values().length)];
         FeedRequest request = new FeedRequest(
                 List.copyOf(initialState.digests().keySet()),
@@ -105,7 +109,7 @@ public final class Subscriber implements Actor {
         long lowerTimestamp = initialState.hasSnapshot() ? 0 : context.history().getKnownTimestamp();
 
         FeedState current = initialState;
-        try (Feed feed = openFeed(gateway, transport, request)) {
+        try (Feed feed = openFeed(gateway, transport, request, timeout)) {
             if (random.nextInt(20) == 0) {
                 context.findings().incrementCount("feed_consumer_pauses");
                 Thread.sleep(MAX_CONNECTION_DURATION);
@@ -132,11 +136,11 @@ public final class Subscriber implements Actor {
         }
     }
 
-    private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request)
+    private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request, Duration timeout)
             throws IOException, InterruptedException {
         return transport == Transport.EVENT_STREAM
-                ? gateway.getHttp().openFeed(request, random.nextBoolean())
-                : gateway.openSql(Context.READ_TIMEOUT).openFeed(request, transport == Transport.CURSOR);
+                ? gateway.getHttp().openFeed(request, random.nextBoolean(), timeout)
+                : gateway.openSql(timeout).openFeed(request, transport == Transport.CURSOR);
     }
 
     private FeedState recordEvent(String source, long lowerTimestamp, FeedState previous, FeedEvent event) {

@@ -122,7 +122,7 @@ public final class ViewDefiner implements Actor {
     private Feed openFeed(Selection selection, long cursor) throws IOException, InterruptedException {
         return context.pickGateway(random)
                 .getHttp()
-                .openFeed(new FeedRequest(List.of(selection), cursor, 0, false), false);
+                .openFeed(new FeedRequest(List.of(selection), cursor, 0, false), false, Context.READ_TIMEOUT);
     }
 
     private void executeDdl(String statement) throws IOException {

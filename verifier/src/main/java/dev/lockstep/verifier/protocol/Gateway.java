@@ -38,7 +38,7 @@ public final class Gateway implements AutoCloseable {
         } catch (GeneralSecurityException failure) {
             throw new IOException("authorityFile=%s is not usable".formatted(authorityFile), failure);
         }
-        this.pool = openHttp();
+        this.pool = openHttp(HttpConnection.READ_TIMEOUT);
     }
 
     /** Returns connections that all clients share; do not close them. */
@@ -46,8 +46,8 @@ public final class Gateway implements AutoCloseable {
         return pool;
     }
 
-    public HttpConnection openHttp() {
-        return new HttpConnection(urls.httpUrl(), sslContext);
+    public HttpConnection openHttp(Duration timeout) {
+        return new HttpConnection(urls.httpUrl(), sslContext, timeout);
     }
 
     public SqlConnection openSql(Duration timeout) throws IOException {

@@ -31,7 +31,7 @@ import javax.net.ssl.SSLContext;
 
 /** A pool of connections to a gateway's HTTP port. Thread-safe. */
 public final class HttpConnection implements ReadConnection {
-    /** The timeout of each request but a submission. */
+    /** The usual timeout of a request other than a submission. */
     public static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
     private static final int UNAVAILABLE = 503;
@@ -43,9 +43,11 @@ public final class HttpConnection implements ReadConnection {
 
     private final HttpClient client;
     private final String baseUrl;
+    private final Duration requestTimeout;
     private final Optional<String> credentials;
 
-    HttpConnection(URI url, SSLContext sslContext) {
+    HttpConnection(URI url, SSLContext sslContext, Duration requestTimeout) {
+        this.requestTimeout = requestTimeout;
         this.client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(Duration.ofSeconds(2))
@@ -117,7 +119,8 @@ public final class HttpConnection implements ReadConnection {
     }
 
     /** With {@code usesHeader}, the cursor goes into {@code Last-Event-ID}, which must override a wrong {@code after}. */
-    public Feed openFeed(FeedRequest request, boolean usesHeader) throws IOException, InterruptedException {
+    public Feed openFeed(FeedRequest request, boolean usesHeader, Duration timeout)
+            throws IOException, InterruptedException {
         StringBuilder path = new StringBuilder("/v1/subscribe?views=" + request.joinRelationNames());
         request.getOptions()
                 .forEach((name, value) -> path.append('&')
@@ -127,7 +130,7 @@ public final class HttpConnection implements ReadConnection {
         if (request.cursor() != 0) {
             path.append("&after=").append(usesHeader ? 1 : request.cursor());
         }
-        HttpRequest.Builder builder = createRequest(path.toString()).timeout(READ_TIMEOUT);
+        HttpRequest.Builder builder = createRequest(path.toString()).timeout(timeout);
         if (request.cursor() != 0 && usesHeader) {
             builder.header("Last-Event-ID", Long.toString(request.cursor()));
         }
@@ -138,7 +141,7 @@ public final class HttpConnection implements ReadConnection {
                 throw JsonText.parseError(JsonText.MAPPER.readTree(body), false);
             }
         }
-        return new EventStreamFeed(response.body(), request, READ_TIMEOUT);
+        return new EventStreamFeed(response.body(), request, timeout);
     }
 
     public static <T> T awaitReply(CompletableFuture<T> reply, Duration timeout)
@@ -198,7 +201,7 @@ public final class HttpConnection implements ReadConnection {
         CompletableFuture<HttpResponse<String>> pending =
                 client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {
-            return awaitReply(pending, READ_TIMEOUT);
+            return awaitReply(pending, requestTimeout);
         } finally {
             pending.cancel(true);
         }
