@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * briefly before it parks, because waking a parked thread takes longer than most stages.
  */
 final class ShardThreads implements AutoCloseable {
-    private static final int MAX_SPIN_COUNT = 50_000;
+    private static final int MAX_SPIN_COUNT = 10_000;
 
     private final Phaser phaser;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();

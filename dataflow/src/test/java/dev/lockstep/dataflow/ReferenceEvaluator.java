@@ -161,6 +161,11 @@ final class ReferenceEvaluator {
             return switch (measure.term()) {
                 case Measure.Weight _ -> 1;
                 case Measure.InputMeasure(int index) -> row[valueCount + index];
+                case Measure.Product(int index, Expression factor) -> {
+                    long word = evaluate(factor, row);
+                    long errors = Words.isError(word) ? Measures.fromFixedPoint(word, pool) : Measures.ZERO;
+                    yield Measures.add(Measures.multiplyTerms(row[valueCount + index], word, pool), errors, pool);
+                }
                 case Measure.Value(Expression value) -> Measures.fromValue(evaluate(value, row), value.type(), pool);
             };
         });

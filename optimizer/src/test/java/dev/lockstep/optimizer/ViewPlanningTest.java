@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.optimizer.explain.PlanPrinter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.Operator;
@@ -60,12 +61,13 @@ class ViewPlanningTest {
     }
 
     @Test
-    void groupsProductsBeforeJoiningTheirFactor() {
-        PhysicalPlan plan =
-                planViews("SELECT channel, sum(amount * rate) FROM sales JOIN rates USING (currency) GROUP BY channel");
-
-        PhysicalNode join = findNodes(plan, Operator.Join.class).getFirst();
-        assertThat(findNodes(plan, Operator.Aggregate.class).getFirst().id()).isLessThan(join.id());
+    void sumsBelowTheJoinsThatSupplyFactors() {
+        PhysicalPlan plan = planViews(
+                "SELECT region, sum(amount * rate * score) FROM sales JOIN rates USING (currency) JOIN stores USING (store_id) JOIN buyers USING (buyer_id) GROUP BY 1");
+        assertThat(findNodes(plan, Operator.Join.class))
+                .hasSize(3)
+                .allSatisfy(join -> assertThat(plan.getInput(join, 0).valueTypes())
+                        .noneMatch(type -> type.kind() == TypeKind.NUMERIC));
     }
 
     @Test

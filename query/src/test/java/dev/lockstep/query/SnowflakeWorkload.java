@@ -50,7 +50,7 @@ final class SnowflakeWorkload {
             new Source(
                     OWNERS,
                     List.of("o.tier", "o.score / 2"),
-                    List.of("o.score"),
+                    List.of("o.score", "o.score * c.credit"),
                     List.of("o.tier = '?'", "o.score > 1", "o.tier <> c.kind")),
             new Source(
                     ALERTS,
@@ -60,7 +60,7 @@ final class SnowflakeWorkload {
             new Source(
                     " JOIN regions r ON r.region_id = c.region_id",
                     List.of("r.zone"),
-                    List.of("c.credit * r.rate"),
+                    List.of("c.credit * r.rate", "r.rate * c.credit * c.region_id"),
                     List.of("r.zone = '?'", "r.rate > 0")));
     private static final Source SPONSORS = new Source(
             " JOIN owners s ON s.owner_id = o.sponsor_id", List.of("s.tier"), List.of(), List.of("s.score > o.score"));

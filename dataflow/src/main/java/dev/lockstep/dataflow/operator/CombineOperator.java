@@ -53,16 +53,17 @@ public final class CombineOperator extends StreamOperator {
             if (!measure.condition().equals(Expressions.TRUE)) {
                 expressions.add(measure.condition());
             }
-            if (measure.term() instanceof Measure.Value(Expression value)) {
-                expressions.add(value);
+            switch (measure.term()) {
+                case Measure.Weight _ -> {}
+                case Measure.Value(Expression value) -> expressions.add(value);
+                case Measure.InputMeasure(int index) -> readColumns.set(inputValueCount + index);
+                case Measure.Product(int index, Expression factor) -> {
+                    readColumns.set(inputValueCount + index);
+                    expressions.add(factor);
+                }
             }
         }
         expressions.forEach(expression -> readColumns.or(Expressions.getReferencedColumns(expression)));
-        for (Measure measure : measures) {
-            if (measure.term() instanceof Measure.InputMeasure(int index)) {
-                readColumns.set(inputValueCount + index);
-            }
-        }
         evaluator = new ColumnEvaluator(expressions, context);
 
         sums = context.createAccumulator(keyCount, measures.size());
@@ -124,6 +125,8 @@ public final class CombineOperator extends StreamOperator {
                 case Measure.Weight _ -> rows.getWeights();
                 case Measure.InputMeasure(int input) -> rows.getColumn(inputValueCount + input);
                 case Measure.Value(Expression value) -> multiplyValues(evaluated[next++], value.type(), rows);
+                case Measure.Product product ->
+                    multiplyMeasures(rows.getColumn(inputValueCount + product.index()), evaluated[next++], rows);
             };
             columns[keyCount + index] = conditions == null ? terms : applyConditions(terms, conditions, rows);
         }
@@ -133,6 +136,12 @@ public final class CombineOperator extends StreamOperator {
     private long[] multiplyValues(long[] values, DataType type, Batch rows) {
         long[] terms = scratch.allocateColumn();
         Sums.multiplyValues(values, type, rows, terms, pool);
+        return terms;
+    }
+
+    private long[] multiplyMeasures(long[] inputMeasures, long[] factors, Batch rows) {
+        long[] terms = scratch.allocateColumn();
+        Sums.multiplyMeasures(inputMeasures, factors, rows, terms, pool);
         return terms;
     }
 

@@ -3,7 +3,9 @@ package dev.lockstep.dataflow.runtime;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.Measures;
+import dev.lockstep.plan.physical.Measure;
 import java.util.Arrays;
 
 /**
@@ -83,6 +85,18 @@ public final class Sums {
         if (!type.isFixedPoint() || !tryMultiplySmall(values, weights, count, products)) {
             for (int row = 0; row < count; row++) {
                 products[row] = Measures.multiply(Measures.fromValue(values[row], type, pool), weights[row], pool);
+            }
+        }
+    }
+
+    /** Sets {@code products} to the values of {@link Measure.Product} for a chunk's {@code measures} and {@code factors}. */
+    public static void multiplyMeasures(long[] measures, long[] factors, Batch rows, long[] products, ValuePool pool) {
+
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            products[row] = Measures.multiplyTerms(measures[row], factors[row], pool);
+            if (Words.isError(factors[row])) {
+                long errors = Measures.multiply(Measures.fromFixedPoint(factors[row], pool), rows.getWeight(row), pool);
+                products[row] = Measures.add(products[row], errors, pool);
             }
         }
     }

@@ -101,6 +101,10 @@ final class MeasureVector {
         return product;
     }
 
+    MeasureVector multiplyIntegerSum(BigInteger factor) {
+        return addTerm(INTEGER, getCoefficient(INTEGER).multiply(factor.subtract(BigInteger.ONE)));
+    }
+
     long toWord(ValuePool pool) {
         if (coefficients.higherKey(INTEGER) == null) {
             return IntegerWords.fromBigInteger(getCoefficient(INTEGER), pool);

@@ -2,9 +2,11 @@ package dev.lockstep.expression.value;
 
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.DecimalWords;
+import dev.lockstep.core.IntegerWords;
 import dev.lockstep.core.Interval;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import java.math.BigInteger;
 
 /**
  * Exact, additive state of {@code sum}. Measures form an abelian group whose zero is the word 0, so a sum does not
@@ -52,6 +54,18 @@ public final class Measures {
     public static long multiply(long measure, long weight, ValuePool pool) {
         long product = measure * weight;
         return FixedPoint.isInlineProduct(measure, weight, product) ? product : multiplyVector(measure, weight, pool);
+    }
+
+    /** Returns the measure of a fixed-point measure's terms, each multiplied by {@code factor}. Its errors keep their counts. */
+    public static long multiplyTerms(long measure, long factor, ValuePool pool) {
+        long product = measure * factor;
+        if (FixedPoint.isInlineProduct(measure, factor, product)) {
+            return product;
+        }
+        BigInteger multiplier = Words.isNullOrError(factor) ? BigInteger.ZERO : IntegerWords.toBigInteger(factor, pool);
+        return MeasureVector.fromWord(measure, pool)
+                .multiplyIntegerSum(multiplier)
+                .toWord(pool);
     }
 
     public static long negate(long measure, ValuePool pool) {

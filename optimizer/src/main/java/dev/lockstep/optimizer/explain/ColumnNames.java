@@ -104,6 +104,11 @@ final class ColumnNames {
             case Measure.Value value -> "sum(" + formatExpression(value.expression(), node) + ")";
             case Measure.InputMeasure input ->
                 measures.get(node.inputs().getFirst()).get(input.index());
+            case Measure.Product product ->
+                "sum(%s * %s)"
+                        .formatted(
+                                measures.get(node.inputs().getFirst()).get(product.index()),
+                                formatExpression(product.factor(), node));
         };
         return measure.condition().equals(Expressions.TRUE)
                 ? term

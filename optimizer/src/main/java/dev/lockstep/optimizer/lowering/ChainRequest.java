@@ -9,6 +9,7 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.RelationNode;
+import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
@@ -16,8 +17,10 @@ import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +30,15 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the outputs of a selection, or the distinct group keys of an aggregation
  * @param openPredicates the predicates that no filter has enforced yet
  * @param prefiltered the open predicates that a prefilter has applied
+ * @param factorsProducts whether {@link Rule#FACTOR_PRODUCTS} is enabled
  */
 record ChainRequest(
         RelationNode.Chained target,
         List<Expression> outputs,
         List<Expression> openPredicates,
         List<Expression> prefiltered,
-        List<Operator.TemporalFilter> openTemporalFilters) {
+        List<Operator.TemporalFilter> openTemporalFilters,
+        boolean factorsProducts) {
     /** The value columns and the measures that a stream must carry. */
     record Needs(Set<Expression> keys, Set<MeasureDefinition> measures) {
         Needs() {
@@ -41,7 +46,7 @@ record ChainRequest(
         }
     }
 
-    static ChainRequest of(RelationNode.Chained target) {
+    static ChainRequest of(RelationNode.Chained target, boolean factorsProducts) {
         JoinChain chain = target.chain();
         List<Expression> outputs = switch (target) {
             case RelationNode.Selection selection -> selection.outputs();
@@ -57,7 +62,8 @@ record ChainRequest(
                 outputs,
                 predicates,
                 predicates.stream().filter(ErrorChecks::isCheck).toList(),
-                chain.temporalFilters());
+                chain.temporalFilters(),
+                factorsProducts);
     }
 
     /** Returns whether an error in a join key or bound shows only in the group keys of this aggregation. */
@@ -82,7 +88,7 @@ record ChainRequest(
         return target instanceof RelationNode.Aggregation aggregation ? aggregation.calls() : List.of();
     }
 
-    /** Returns whether this is a grouped aggregation that never counts rows, and sums only measures of {@code needs}. */
+    /** Returns whether this is a grouped aggregation that compares counts only with 0, and sums only measures of {@code needs}. */
     boolean sumsOnlyMeasures(Needs needs) {
         List<@Nullable Expression> terms = needs.measures().stream()
                 .<@Nullable Expression>map(MeasureDefinition::term)
@@ -91,7 +97,10 @@ record ChainRequest(
                 && !outputs.isEmpty()
                 && getCalls().stream().allMatch(call -> call.function() == AggregateFunction.SUM)
                 && listMeasures().stream()
-                        .allMatch(measure -> measure.term() != null && terms.contains(measure.term()));
+                        .allMatch(measure -> measure.term() == null
+                                || listFactorizations(measure.term())
+                                        .map(Factorization::base)
+                                        .anyMatch(terms::contains));
     }
 
     /** Returns every expression over the chain's columns. */
@@ -117,7 +126,8 @@ record ChainRequest(
                         .filter(predicate -> !enforcedPredicates.contains(predicate))
                         .toList(),
                 Scalars.concatenate(prefiltered, prefilteredPredicates),
-                openTemporalFilters);
+                openTemporalFilters,
+                factorsProducts);
     }
 
     /** Replaces the open predicates that can only be true or an error in {@code stream} by one, which takes one column. */
@@ -137,7 +147,8 @@ record ChainRequest(
                 outputs,
                 Scalars.concatenate(markFiltered(checked, List.of()).openPredicates, merged),
                 Scalars.concatenate(prefiltered, merged),
-                openTemporalFilters);
+                openTemporalFilters,
+                factorsProducts);
     }
 
     ChainRequest markApplied(Operator.TemporalFilter applied) {
@@ -148,7 +159,8 @@ record ChainRequest(
                 prefiltered,
                 openTemporalFilters.stream()
                         .filter(filter -> !filter.equals(applied))
-                        .toList());
+                        .toList(),
+                factorsProducts);
     }
 
     /** Returns the open predicates of an aggregation that its group keys determine, and that can filter its output. */
@@ -174,7 +186,10 @@ record ChainRequest(
     MeasureDefinition getArgumentCount(AggregateCall call) {
         ImmutableSet.Builder<Expression> conditions =
                 ImmutableSet.<Expression>builder().addAll(getRowCount().conditions());
-        for (Expression argument : call.arguments()) {
+        List<Expression> operands = call.function() == AggregateFunction.SUM && factorsProducts
+                ? Factorization.listOperands(call.arguments().getFirst())
+                : call.arguments();
+        for (Expression argument : operands) {
             if (!getChain().isNonNull(argument)
                     || (call.function() == AggregateFunction.COUNT && Expressions.isFallible(argument))) {
                 conditions.add(Scalars.createIsNotNull(argument));
@@ -224,18 +239,39 @@ record ChainRequest(
             return;
         }
         for (MeasureDefinition measure : listMeasures()) {
-            Expression term = measure.term();
-            if (!sumsEarly || !openTemporalFilters.isEmpty() || (term != null && !Scalars.isAvailable(term, level))) {
+            if (!sumsEarly || !openTemporalFilters.isEmpty() || !tryCollectPartialSum(measure, level, addKeys, needs)) {
                 measure.getExpressions().forEach(addKeys);
-                continue;
-            }
-            MeasureDefinition partial = measure.retainConditions(condition -> Scalars.isAvailable(condition, level)
-                    && !openPredicates.contains(condition)
-                    && (term == null || !SumTerm.isSignTest(condition, term)));
-            Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
-            if (!partial.isWeight()) {
-                needs.measures().add(partial);
             }
         }
+    }
+
+    /** Adds the part of {@code measure} that the sources up to {@code level} can sum, and returns false if there is none. */
+    private boolean tryCollectPartialSum(
+            MeasureDefinition measure, int level, Consumer<Expression> addKeys, Needs needs) {
+        Expression term = measure.term();
+        Optional<Factorization> product = Stream.ofNullable(term)
+                .flatMap(this::listFactorizations)
+                .filter(candidate -> Scalars.isAvailable(candidate.base(), level))
+                .findFirst();
+        if (term != null && product.isEmpty()) {
+            return false;
+        }
+        MeasureDefinition partial = new MeasureDefinition(
+                measure.conditions().stream()
+                        .filter(condition -> Scalars.isAvailable(condition, level)
+                                && !openPredicates.contains(condition)
+                                && (term == null || !SumTerm.isSignTest(condition, term)))
+                        .collect(toImmutableSet()),
+                product.map(Factorization::base).orElse(null));
+        product.ifPresent(chosen -> chosen.factors().forEach(addKeys));
+        Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
+        if (!partial.isWeight()) {
+            needs.measures().add(partial);
+        }
+        return true;
+    }
+
+    private Stream<Factorization> listFactorizations(Expression term) {
+        return Factorization.listAll(term).stream().limit(factorsProducts ? Long.MAX_VALUE : 1);
     }
 }

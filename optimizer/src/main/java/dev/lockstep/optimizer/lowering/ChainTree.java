@@ -45,7 +45,8 @@ final class ChainTree {
     static Map<RelationNode.Chained, RowStream> lower(
             Collection<RelationNode.Chained> targets, SourceOpener opener, Set<Rule> rules) {
         ChainTree tree = new ChainTree(opener, rules);
-        tree.lowerLevel(tree.openRoot(Scalars.mapAll(targets, ChainRequest::of)));
+        tree.lowerLevel(tree.openRoot(
+                Scalars.mapAll(targets, target -> ChainRequest.of(target, rules.contains(Rule.FACTOR_PRODUCTS)))));
         return tree.results;
     }
 

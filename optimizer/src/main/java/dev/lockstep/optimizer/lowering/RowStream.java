@@ -7,6 +7,8 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.optimizer.rewrite.TemporalPredicates;
@@ -221,11 +223,11 @@ record RowStream(
         for (int index = 0; index < measures.size(); index++) {
             MeasureDefinition partial = measures.get(index);
             Set<Expression> missing = Sets.difference(sum.conditions(), partial.conditions());
-            if (Objects.equals(partial.term(), sum.term())
+            Measure.Term derived = deriveTerm(sum.term(), index);
+            if (derived != null
                     && sum.conditions().containsAll(partial.conditions())
                     && missing.stream().allMatch(this::canBind)) {
-                return new Measure(
-                        Expressions.and(Scalars.mapAll(missing, this::bind)), new Measure.InputMeasure(index));
+                return new Measure(Expressions.and(Scalars.mapAll(missing, this::bind)), derived);
             }
         }
         if (!sum.getExpressions().stream().allMatch(this::canBind)) {
@@ -235,6 +237,25 @@ record RowStream(
         return new Measure(
                 Expressions.and(Scalars.mapAll(sum.conditions(), this::bind)),
                 term == null ? new Measure.Weight() : new Measure.Value(bind(term)));
+    }
+
+    /** Returns how to compute the sum of {@code term}, or without one the count, from measure number {@code index}, or null. */
+    private Measure.@Nullable Term deriveTerm(@Nullable Expression term, int index) {
+        Expression summed = measures.get(index).term();
+        if (Objects.equals(summed, term)) {
+            return new Measure.InputMeasure(index);
+        }
+        return Stream.ofNullable(term)
+                .flatMap(product -> Factorization.listAll(product).stream())
+                .filter(product -> product.base().equals(summed)
+                        && product.factors().stream().allMatch(this::canBind))
+                .findFirst()
+                .map(product -> new Measure.Product(
+                        index,
+                        Scalars.mapAll(product.factors(), this::bind).stream()
+                                .reduce((left, right) -> Calls.bind(ScalarFunction.MULTIPLY, left, right))
+                                .orElseThrow()))
+                .orElse(null);
     }
 
     /** Returns the stream hashed on exactly {@code keys}, which are columns of the node. */

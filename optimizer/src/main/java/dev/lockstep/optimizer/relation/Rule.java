@@ -11,7 +11,7 @@ public enum Rule {
     SHARE_CHAINS,
     /** Sums and counts are computed below joins and carried through them as measures. */
     AGGREGATE_EAGERLY,
-    /** A sum of products with a dimension's column is grouped before the join with that dimension. */
+    /** In a sum of products with a dimension's column, the other factor is summed below the join with that dimension. */
     FACTOR_PRODUCTS,
     /** Under aggregates, a table is joined with its large dimensions before the facts are joined with it. */
     PREJOIN_DIMENSIONS,

@@ -209,7 +209,6 @@ public final class Normalizer {
         ChainedPlan chained = buildChain(input, predicates, keys, summands, LogicalPlan.TopK.UNLIMITED);
         RelationNode.Aggregation aggregation = new RelationNode.Aggregation(chained.chain(), keys, calls, List.of())
                 .rebuild(chained.chain(), chained.translator());
-        return relations.intern(
-                rules.contains(Rule.FACTOR_PRODUCTS) ? ProductFactoring.apply(relations, aggregation) : aggregation);
+        return relations.intern(aggregation);
     }
 }

@@ -18,4 +18,10 @@ public record Measure(Expression condition, Term term) {
 
     /** The input's measure number {@code index}, counted from its first measure. */
     public record InputMeasure(int index) implements Term {}
+
+    /**
+     * The input's fixed-point measure number {@code index} times the fixed-point {@code factor}, or 0 if that is NULL. Errors in
+     * the measure stay, and an error in the factor counts as many times as the row's weight.
+     */
+    public record Product(int index, Expression factor) implements Term {}
 }

@@ -35,7 +35,8 @@ final class OperatorCodec {
     private enum TermTag {
         WEIGHT,
         VALUE,
-        INPUT_MEASURE
+        INPUT_MEASURE,
+        PRODUCT
     }
 
     private OperatorCodec() {}
@@ -45,6 +46,7 @@ final class OperatorCodec {
             case Operator.Scan scan ->
                 writer.writeEnum(Tag.SCAN).writeVarint(scan.tableId()).writeIntList(scan.columns());
             case Operator.Input input -> writer.writeEnum(Tag.INPUT).writeVarint(input.index());
+
             case Operator.Constant constant ->
                 writer.writeEnum(Tag.CONSTANT).writeList(constant.rows(), OperatorCodec::writeExpressions);
             case Operator.Filter filter ->
@@ -162,6 +164,9 @@ final class OperatorCodec {
             case Measure.Value value -> ExpressionCodec.write(value.expression(), writer.writeEnum(TermTag.VALUE));
             case Measure.InputMeasure input ->
                 writer.writeEnum(TermTag.INPUT_MEASURE).writeVarint(input.index());
+            case Measure.Product product ->
+                ExpressionCodec.write(
+                        product.factor(), writer.writeEnum(TermTag.PRODUCT).writeVarint(product.index()));
         }
     }
 
@@ -171,6 +176,7 @@ final class OperatorCodec {
             case WEIGHT -> new Measure.Weight();
             case VALUE -> new Measure.Value(ExpressionCodec.read(reader));
             case INPUT_MEASURE -> new Measure.InputMeasure(reader.readVarintAsInt());
+            case PRODUCT -> new Measure.Product(reader.readVarintAsInt(), ExpressionCodec.read(reader));
         };
         return new Measure(condition, term);
     }

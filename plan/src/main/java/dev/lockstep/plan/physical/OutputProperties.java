@@ -79,7 +79,14 @@ record OutputProperties(List<DataType> valueTypes, List<DataType> measureTypes, 
             case Measure.Weight _ -> DataType.BIGINT;
             case Measure.Value value -> Calls.getSumType(value.expression().type());
             case Measure.InputMeasure source -> input.measureTypes().get(source.index());
+            case Measure.Product product ->
+                DataType.numericWithScale(getScale(input.measureTypes().get(product.index()))
+                        + getScale(product.factor().type()));
         };
+    }
+
+    private static int getScale(DataType type) {
+        return type.isInteger() ? 0 : type.scale();
     }
 
     private static OutputProperties deriveForJoin(Operator.Join join, PhysicalNode left, PhysicalNode right) {
