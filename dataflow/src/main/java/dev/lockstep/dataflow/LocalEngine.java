@@ -2,7 +2,6 @@ package dev.lockstep.dataflow;
 
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.dataflow.output.StepOutput;
-import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -17,7 +16,6 @@ public final class LocalEngine implements AutoCloseable {
     private final List<Shard> shards;
     private final @Nullable ShardThreads threads;
     private @Nullable LocalStep lastStep;
-    private boolean isStaging;
 
     public LocalEngine(int shardCount, boolean isThreaded) {
         this(ShardConfiguration.of(0, shardCount), isThreaded);
@@ -50,8 +48,7 @@ public final class LocalEngine implements AutoCloseable {
      * @param catalog a new catalog, or null to keep the current one
      */
     public List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
-        LocalStep step =
-                new LocalStep(shards, timestamp, segments, catalog, isStaging ? BaseTables.FIRST_STAGED_ORDER : 0);
+        LocalStep step = new LocalStep(shards, timestamp, segments, catalog);
         if (threads == null) {
             step.runSequentially();
         } else {
@@ -64,16 +61,6 @@ public final class LocalEngine implements AutoCloseable {
     /** Returns the time that the shards worked in the last step: in each stage, in deferred operators, and in all. */
     public List<LongSummaryStatistics> summarizeStageNanos() {
         return lastStep == null ? List.of() : lastStep.summarizeNanos();
-    }
-
-    /** Stages the segments of the following steps, until {@link #commitStagedChanges}. */
-    public void beginStaging() {
-        isStaging = true;
-    }
-
-    public void commitStagedChanges() {
-        isStaging = false;
-        shards.forEach(Shard::commitStagedChanges);
     }
 
     public Catalog getActiveCatalog() {

@@ -35,17 +35,12 @@ final class LocalStep {
     }
 
     /** @param segments in the order in which they apply; the shards take turns to decode them */
-    LocalStep(
-            List<Shard> shards,
-            long timestamp,
-            List<ChangeSegment> segments,
-            @Nullable Catalog catalog,
-            int firstOrder) {
+    LocalStep(List<Shard> shards, long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
         this.shards = shards;
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
             List<InputSegment> assigned = new ArrayList<>();
             for (int order = shardIndex; order < segments.size(); order += shards.size()) {
-                assigned.add(new InputSegment(firstOrder + order, segments.get(order), 0));
+                assigned.add(new InputSegment(order, segments.get(order), 0));
             }
             runs.add(new ShardRun(new StepInput(timestamp, assigned, catalog)));
         }

@@ -179,11 +179,6 @@ public final class Shard implements AutoCloseable {
         return plans.getActiveGraph().flushDeferredOperator();
     }
 
-    /** Makes the next step apply the staged changes. */
-    public void commitStagedChanges() {
-        tables.commitStagedChanges();
-    }
-
     /** Ends the timestamp, after its last stage. */
     public StepOutput finishStep() {
         checkState(stageCount > 0 && nextStage == stageCount, "stage=%s has not run", nextStage);

@@ -9,12 +9,10 @@ import dev.lockstep.query.EmbeddedBackend;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.io.PrintStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * Measures view maintenance alone, without durability, network or subscribers. The timed work runs from encoded change
@@ -73,7 +71,6 @@ public final class ComputeBenchmark {
         measureSteps(steps.subList(firstMeasuredIndex, firstMeasuredIndex + options.getMeasuredStepCount()), checker);
 
         measureSettlements(input);
-        compareStaging(input);
         log.println("Comparing views with their queries");
         figures.put(
                 "checked_views", checker.compareWithQueries(workload.getPrincipalViewNames(), options.checkDuration()));
@@ -150,23 +147,6 @@ public final class ComputeBenchmark {
                             .toList());
             figures.put("settlement_stage_mean_and_slowest_us", stages.listMicros());
         }
-    }
-
-    /** Alternates settlements that are staged in an earlier step with settlements that are not. */
-    private void compareStaging(InputGenerator input) {
-        List<InputGenerator.Step> steps =
-                input.generateSettlements(backend.getTimestamp(), 30, MAX_SETTLEMENT_CHANGE_COUNT);
-        List<List<Double>> millis = new ArrayList<>();
-        for (int index = 0; index < steps.size(); index += 2) {
-            long unstagedNanos = runStep(steps.get(index));
-            engine.beginStaging();
-            long stagingNanos = runStep(steps.get(index + 1));
-            engine.commitStagedChanges();
-            millis.add(LongStream.of(unstagedNanos, stagingNanos, runStep(new InputGenerator.Step(1, List.of())))
-                    .mapToObj(nanos -> roundToHundredths(nanos / 1e6))
-                    .toList());
-        }
-        figures.put("unstaged_staging_and_commit_ms", millis);
     }
 
     /** Runs steps until they have taken longer than {@code maxDuration}, and returns their durations in nanoseconds. */

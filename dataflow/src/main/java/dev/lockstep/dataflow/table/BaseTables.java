@@ -7,14 +7,12 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
-import dev.lockstep.core.Handles;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.StateStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +25,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +42,6 @@ public final class BaseTables {
 
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-    /** Segments from this order on are staged: routed and decoded now, and applied after {@link #commitStagedChanges}. */
-    public static final int FIRST_STAGED_ORDER = 1 << 30;
-
-    private final List<ChangeList> stagedChanges = new ArrayList<>();
     private final StateStore store;
     private final ValuePool pool;
     private final int shardIndex;
@@ -170,12 +163,6 @@ public final class BaseTables {
         receive(readOwnShares());
         shares.sort(Comparator.comparingLong(Share::order));
         for (Share share : shares) {
-            if (share.order() >= FIRST_STAGED_ORDER) {
-                applyPending(context);
-                share.loader().run();
-                stagePending();
-                continue;
-            }
             share.loader().run();
             if (pending.getChangeCount() >= TARGET_PENDING_COUNT) {
                 applyPending(context);
@@ -188,35 +175,6 @@ public final class BaseTables {
             applyPending(context);
         }
         tables.values().forEach(table -> table.expireRows(context));
-    }
-
-    /** Makes the next {@link #apply} start with the staged changes. */
-    public void commitStagedChanges() {
-        for (ChangeList changes : stagedChanges) {
-            shares.add(new Share(-1, () -> {
-                pending.appendAll(changes);
-                forEachWord(changes, pool::release);
-            }));
-        }
-        stagedChanges.clear();
-    }
-
-    private void stagePending() {
-        ChangeList staged = new ChangeList();
-        staged.appendAll(pending);
-        forEachWord(staged, pool::retain);
-        stagedChanges.add(staged);
-        pending.clear();
-    }
-
-    private static void forEachWord(ChangeList changes, LongConsumer action) {
-        for (ChangeList.Group group : changes.getGroups()) {
-            for (long[] column : group.words().getColumns()) {
-                if (!Handles.areInline(column, 0, group.words().getRowCount())) {
-                    Arrays.stream(column, 0, group.words().getRowCount()).forEach(action);
-                }
-            }
-        }
     }
 
     private Stream<KeylessTable> streamKeylessTables() {
