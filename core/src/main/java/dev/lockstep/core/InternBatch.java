@@ -8,6 +8,7 @@ final class InternBatch {
     private static final int CAPACITY = 256;
 
     private long[] hashes = new long[0];
+    private long[] candidates = new long[0];
     private int[] offsets = new int[0];
     private int[] lengths = new int[0];
     private int[] wordIndexes = new int[0];
@@ -17,6 +18,7 @@ final class InternBatch {
     boolean addValue(int offset, int length, int wordIndex) {
         if (hashes.length == 0) {
             hashes = new long[CAPACITY];
+            candidates = new long[CAPACITY];
             offsets = new int[CAPACITY];
             lengths = new int[CAPACITY];
             wordIndexes = new int[CAPACITY];
@@ -32,9 +34,13 @@ final class InternBatch {
         for (int index = 0; index < count; index++) {
             hashes[index] = Hashing.hashBytes(bytes, offsets[index], lengths[index]);
         }
-        pool.prefetchLookups(hashes, count);
+        pool.findCandidates(hashes, count, candidates);
         for (int index = 0; index < count; index++) {
-            words[wordIndexes[index]] = pool.intern(hashes[index], bytes, offsets[index], lengths[index]);
+            long candidate = candidates[index];
+            words[wordIndexes[index]] =
+                    candidate != 0 && pool.hasBytes((int) candidate, bytes, offsets[index], lengths[index])
+                            ? candidate
+                            : pool.intern(hashes[index], bytes, offsets[index], lengths[index]);
         }
         clear();
     }

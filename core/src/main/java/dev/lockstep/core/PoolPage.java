@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * | hash | reference count, then a byte: the length, SEPARATE or FREE | bytes 0 to 7, or their offset | bytes 8 to 15 |
  * </pre>
  *
- * <p>Longer values are back to back in one array, so that millions of values are not millions of objects for the garbage
+ * <p>Longer values are in a {@link ByteArena}, so that millions of values are not millions of objects for the garbage
  * collector. Only the longest have an array each.
  */
 final class PoolPage {
@@ -24,17 +24,14 @@ final class PoolPage {
     private static final int FIRST_BYTES = 2;
     private static final int LAST_BYTES = 3;
     private static final int MAX_INLINE_LENGTH = 2 * Long.BYTES;
-    private static final int MAX_PACKED_LENGTH = 127;
+
     private static final int SEPARATE = 0xFE;
     private static final int FREE = 0xFF;
 
     private final boolean cachesArrays;
     private long[] entries = new long[ENTRY_WORDS * INITIAL_CAPACITY];
     private byte[] @Nullable [] arrays = new byte[0][];
-    private byte[] packedBytes = new byte[0];
-    private int packedEnd;
-    private int livePackedBytes;
-    private int entryLimit;
+    private final ByteArena arena = new ByteArena();
 
     /** @param cachesArrays whether {@link #getBytes} keeps the copy that it makes */
     PoolPage(boolean cachesArrays) {
@@ -67,7 +64,7 @@ final class PoolPage {
         }
         bytes = new byte[getLengthCode(index)];
         if (bytes.length > MAX_INLINE_LENGTH) {
-            System.arraycopy(packedBytes, getOffset(index), bytes, 0, bytes.length);
+            System.arraycopy(arena.getArray(), getOffset(index), bytes, 0, bytes.length);
         } else {
             for (int position = 0; position < bytes.length; position++) {
                 bytes[position] = (byte)
@@ -91,7 +88,7 @@ final class PoolPage {
         } else if (length == SEPARATE) {
             writer.writeRaw(getBytes(index));
         } else {
-            writer.writeRaw(packedBytes, getOffset(index), length);
+            writer.writeRaw(arena.getArray(), getOffset(index), length);
         }
     }
 
@@ -107,10 +104,10 @@ final class PoolPage {
             return entries[ENTRY_WORDS * index + FIRST_BYTES] == readFirstBytes(bytes, offset, length)
                     && entries[ENTRY_WORDS * index + LAST_BYTES] == readLastBytes(bytes, offset, length);
         }
-        boolean isPacked = length <= MAX_PACKED_LENGTH;
+        boolean isPacked = length <= ByteArena.MAX_LENGTH;
         int start = isPacked ? getOffset(index) : 0;
         return Arrays.equals(
-                isPacked ? packedBytes : getBytes(index), start, start + length, bytes, offset, offset + length);
+                isPacked ? arena.getArray() : getBytes(index), start, start + length, bytes, offset, offset + length);
     }
 
     /** Stores a copy of the bytes at a free index, or at the next unused one. */
@@ -122,25 +119,22 @@ final class PoolPage {
         if (length <= MAX_INLINE_LENGTH) {
             entries[start + FIRST_BYTES] = readFirstBytes(bytes, offset, length);
             entries[start + LAST_BYTES] = readLastBytes(bytes, offset, length);
-        } else if (length <= MAX_PACKED_LENGTH) {
-            if (packedEnd + length > packedBytes.length) {
-                repack(length);
-            }
-            appendPacked(index, bytes, offset, length);
-            livePackedBytes += length;
+        } else if (length <= ByteArena.MAX_LENGTH) {
+            entries[start + FIRST_BYTES] = arena.store(bytes, offset, length);
         } else {
             setArray(index, Arrays.copyOfRange(bytes, offset, offset + length));
         }
         entries[start] = hash;
-        entries[start + STATE] = length <= MAX_PACKED_LENGTH ? length : SEPARATE;
-        entryLimit = Math.max(entryLimit, index + 1);
+        entries[start + STATE] = length <= ByteArena.MAX_LENGTH ? length : SEPARATE;
     }
 
     void free(int index) {
         if (index < arrays.length && arrays[index] != null) {
             arrays[index] = null;
         }
-        livePackedBytes -= isPacked(index) ? getLengthCode(index) : 0;
+        if (getLengthCode(index) > MAX_INLINE_LENGTH && getLengthCode(index) != SEPARATE) {
+            arena.free(getOffset(index), getLengthCode(index));
+        }
         entries[ENTRY_WORDS * index + STATE] = FREE;
     }
 
@@ -149,28 +143,6 @@ final class PoolPage {
             arrays = Arrays.copyOf(arrays, entries.length / ENTRY_WORDS);
         }
         arrays[index] = bytes;
-    }
-
-    /** Moves the live values to a new array that has room for {@code length} more bytes, and then some. */
-    private void repack(int length) {
-        byte[] oldBytes = packedBytes;
-        packedBytes = new byte[livePackedBytes + livePackedBytes / 2 + length + entries.length];
-        packedEnd = 0;
-        for (int index = 0; index < entryLimit; index++) {
-            if (isPacked(index)) {
-                appendPacked(index, oldBytes, getOffset(index), getLengthCode(index));
-            }
-        }
-    }
-
-    private void appendPacked(int index, byte[] bytes, int offset, int length) {
-        System.arraycopy(bytes, offset, packedBytes, packedEnd, length);
-        entries[ENTRY_WORDS * index + FIRST_BYTES] = packedEnd;
-        packedEnd += length;
-    }
-
-    private boolean isPacked(int index) {
-        return getLengthCode(index) > MAX_INLINE_LENGTH && getLengthCode(index) <= MAX_PACKED_LENGTH;
     }
 
     private int getLengthCode(int index) {

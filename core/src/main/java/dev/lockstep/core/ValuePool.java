@@ -36,8 +36,6 @@ public final class ValuePool {
     @SuppressWarnings("UnusedVariable")
     private long checksum;
 
-    private int[] prefetchedEntries = new int[0];
-
     public long intern(byte[] bytes) {
         return intern(bytes, 0, bytes.length);
     }
@@ -78,28 +76,21 @@ public final class ValuePool {
         checksum += sum;
     }
 
-    /** Loads the slots and then the entries that lookups of the first {@code count} hashes will read. */
-    void prefetchLookups(long[] hashes, int count) {
-        if (entryCount < MIN_PREFETCHED_ENTRY_COUNT) {
-            return;
-        }
-        if (prefetchedEntries.length < count) {
-            prefetchedEntries = new int[count];
-        }
+    /**
+     * Sets {@code handles[0..count)} to the likely handle of each hash, or to 0, and loads what {@link #hasBytes} and {@link
+     * #intern} will read.
+     */
+    void findCandidates(long[] hashes, int count, long[] handles) {
         long sum = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = 0; index < count && entryCount >= MIN_PREFETCHED_ENTRY_COUNT; index++) {
             sum += getPartition(hashes[index]).loadHomeSlot(hashes[index]);
         }
-        int candidateCount = 0;
+        checksum += sum;
         for (int index = 0; index < count; index++) {
             int entry = getPartition(hashes[index]).findCandidate(hashes[index]);
-            prefetchedEntries[candidateCount] = entry;
-            candidateCount += entry < 0 ? 0 : 1;
+            handles[index] = entry < 0 ? 0 : Words.FIRST_HANDLE + entry;
         }
-        for (int index = 0; index < candidateCount; index++) {
-            sum += getPage(prefetchedEntries[index]).loadEntry(getIndex(prefetchedEntries[index]));
-        }
-        checksum += sum;
+        prefetchHandles(handles, 0, count);
     }
 
     /** Returns the length of a handle's bytes. */
@@ -182,7 +173,7 @@ public final class ValuePool {
         PoolIndex partition = partitions[index];
         if (partition == null) {
             // Partitions fill at the same rate, so different load limits keep them from growing at the same time.
-            partition = new PoolIndex(0.5 + 0.25 * index / partitions.length);
+            partition = new PoolIndex(0.4 + 0.25 * index / partitions.length);
             partitions[index] = partition;
         }
         return partition;
