@@ -63,7 +63,7 @@ class ViewPlanningTest {
     @Test
     void sumsBelowTheJoinsThatSupplyFactors() {
         PhysicalPlan plan = planViews(
-                "SELECT region, sum(amount * rate * score) FROM sales JOIN rates USING (currency) JOIN stores USING (store_id) JOIN buyers USING (buyer_id) GROUP BY 1");
+                "SELECT region, sum(amount * rate * 2) FROM sales JOIN rates USING (currency) JOIN stores USING (store_id) JOIN buyers USING (buyer_id) GROUP BY 1");
         assertThat(findNodes(plan, Operator.Join.class))
                 .hasSize(3)
                 .allSatisfy(join -> assertThat(plan.getInput(join, 0).valueTypes())

@@ -99,8 +99,13 @@ final class AggregateLowering {
         if (!request.outputs().isEmpty() && argumentCount.equals(request.getRowCount())) {
             return sum;
         }
-        return new Case(
-                List.of(new When(createIsPositive(argumentCount), sum)), new Literal(null, call.type()), call.type());
+        Expression hasTerms = createIsPositive(argumentCount);
+        if (request.listOperands(call).size() > 1) {
+            // A NULL operand keeps a row out of the count, although an error in another operand makes the product an
+            // error.
+            hasTerms = Scalars.createPredicate(ScalarFunction.EQUAL, hasTerms, ErrorChecks.createCheck(sum));
+        }
+        return new Case(List.of(new When(hasTerms, sum)), new Literal(null, call.type()), call.type());
     }
 
     private Expression getSignedSum(ChainRequest request, SumTerm term) {

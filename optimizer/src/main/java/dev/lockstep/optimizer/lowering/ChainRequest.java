@@ -186,16 +186,20 @@ record ChainRequest(
     MeasureDefinition getArgumentCount(AggregateCall call) {
         ImmutableSet.Builder<Expression> conditions =
                 ImmutableSet.<Expression>builder().addAll(getRowCount().conditions());
-        List<Expression> operands = call.function() == AggregateFunction.SUM && factorsProducts
-                ? Factorization.listOperands(call.arguments().getFirst())
-                : call.arguments();
-        for (Expression argument : operands) {
+        for (Expression argument : listOperands(call)) {
             if (!getChain().isNonNull(argument)
                     || (call.function() == AggregateFunction.COUNT && Expressions.isFallible(argument))) {
                 conditions.add(Scalars.createIsNotNull(argument));
             }
         }
         return new MeasureDefinition(conditions.build(), null);
+    }
+
+    /** Returns the expressions that are not NULL in the rows that {@code call} includes. */
+    List<Expression> listOperands(AggregateCall call) {
+        return call.function() == AggregateFunction.SUM && factorsProducts
+                ? Factorization.listOperands(call.arguments().getFirst())
+                : call.arguments();
     }
 
     /** Returns the terms of a sum. Splitting pays only below a join. */
