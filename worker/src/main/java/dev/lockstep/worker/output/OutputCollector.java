@@ -154,12 +154,17 @@ public final class OutputCollector {
         }
         Map<Integer, CompletedTimestamp> parts =
                 incompleteParts.computeIfAbsent(part.timestamp(), _ -> new TreeMap<>());
-        parts.putIfAbsent(headGroup, part);
+        parts.merge(
+                headGroup, part, (first, next) -> next.selectionVersion() > first.selectionVersion() ? next : first);
         if (parts.size() == partCount) {
             emittedTimestamp = part.timestamp();
             incompleteParts.headMap(emittedTimestamp, true).clear();
             CompletedTimestamp merged = partCount == 1 ? part : CompletedTimestamp.merge(List.copyOf(parts.values()));
-            emittedVersion = Math.max(emittedVersion, merged.selectionVersion());
+            emittedVersion = merged.selectionVersion();
+            // A relay labels its output by the highest version so far, so no later output may cover less.
+            incompleteParts
+                    .values()
+                    .forEach(later -> later.values().removeIf(other -> other.selectionVersion() < emittedVersion));
             receiver.accept(merged);
         } else if (incompleteParts.size() > MAX_INCOMPLETE_COUNT) {
             incompleteParts.pollFirstEntry();

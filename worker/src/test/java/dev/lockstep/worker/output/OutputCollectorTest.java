@@ -74,6 +74,15 @@ class OutputCollectorTest {
         assertThat(emitted).extracting(CompletedTimestamp::selectionVersion).containsExactly(2L, 2L);
     }
 
+    @Test
+    void discardsAnEarlyPartThatCoversLessThanAnEmittedTimestamp() {
+        collector.acceptPart(0, createPart(6, 0, 1));
+        collector.acceptPart(0, createPart(5, 0, 2));
+        collector.acceptPart(1, createPart(5, 0, 2));
+        collector.acceptPart(1, createPart(6, 0, 2));
+        assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(5L);
+    }
+
     private static CompletedTimestamp createPart(long timestamp, long checksum) {
         return createPart(timestamp, checksum, 0);
     }
