@@ -32,6 +32,8 @@
           <systemPropertyVariables>
             <!-- Small test inputs then exercise both the interpreted and the generated code. -->
             <lockstep.compileThresholdRows>40</lockstep.compileThresholdRows>
+            <!-- They also span several chunks. -->
+            <lockstep.chunkRows>512</lockstep.chunkRows>
           </systemPropertyVariables>
         </configuration>
       </plugin>

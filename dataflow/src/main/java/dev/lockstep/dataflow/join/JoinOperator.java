@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import java.util.stream.LongStream;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 abstract class JoinOperator extends StreamOperator {
     static final int LEFT_INPUT = 0;
 
+private static final long[] NULLS = LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
+
     protected final JoinKind kind;
     protected final int[] leftKeys;
     protected final int[] rightKeys;
@@ -32,7 +35,7 @@ abstract class JoinOperator extends StreamOperator {
     protected final int measureCount;
     private final @Nullable ColumnEvaluator residual;
     private final int[] outputColumns;
-    private final long[] nulls = new long[Scratch.CHUNK_ROWS];
+    
 
     JoinOperator(OperatorContext context, Operator.Join join) {
         super(context);
@@ -48,7 +51,7 @@ abstract class JoinOperator extends StreamOperator {
         int firstMeasure = leftCount + rightCount;
         outputColumns = Ints.concat(
                 Ints.toArray(join.outputColumns()), Batches.listRange(firstMeasure, firstMeasure + measureCount));
-        Arrays.fill(nulls, Words.NULL);
+        
     }
 
     final boolean hasResidual() {
@@ -71,7 +74,7 @@ abstract class JoinOperator extends StreamOperator {
     /** Returns left rows paired with NULLs. */
     final Batch padRows(Batch left) {
         long[][] rightColumns = new long[rightCount][];
-        Arrays.fill(rightColumns, nulls);
+        Arrays.fill(rightColumns, NULLS);
         return createPairs(left, rightColumns);
     }
 

@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
  *
  * @param keyPrefix for as many leading key columns of {@code table} as possible, the column of the view that equals it,
  *     as a {@code ColumnReference}, or the {@code Literal} that it has in all rows of the view
- * @param toViewRows maps at most 1,024 stored rows, which it may modify, to weighted rows of the view; the result needs
+ * @param toViewRows maps a chunk of stored rows, which it may modify, to weighted rows of the view; the result needs
  *     to stay valid only until the next call
  */
 public record ViewSource(RowTable table, List<Expression> keyPrefix, UnaryOperator<Batch> toViewRows) {}

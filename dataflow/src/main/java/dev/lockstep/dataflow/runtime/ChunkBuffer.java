@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import com.google.common.math.IntMath;
 import dev.lockstep.core.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,9 @@ import java.util.function.Consumer;
 
 /** Rows that an operator holds for part of a timestamp, in full chunks of recycled arrays. */
 public final class ChunkBuffer {
-    private final ArrayPool<long[]> arrays;
+    private static final int MIN_CAPACITY = 256;
+
+private final ArrayPool<long[]> arrays;
     private final int width;
     private final List<Batch> chunks = new ArrayList<>();
 
@@ -29,10 +32,11 @@ public final class ChunkBuffer {
     /** Appends the rows from {@code from} up to {@code to}. */
     public void appendRows(Batch rows, int from, int to) {
         for (int start = from; start < to; ) {
-            Batch chunk = getOpenChunk();
-            int count = Math.min(to - start, Scratch.CHUNK_ROWS - chunk.getRowCount());
-            Batches.appendRange(rows, start, count, chunk);
-            start += count;
+            int openRowCount = getRowCount() % Scratch.CHUNK_ROWS;
+int count = Math.min(to - start, Scratch.CHUNK_ROWS - openRowCount);
+Batches.appendRange(rows, start, count, reserveRows(openRowCount, count));
+
+    start += count;
         }
     }
 
@@ -40,22 +44,34 @@ public final class ChunkBuffer {
     public void drain(Consumer<Batch> consumer) {
         for (Batch chunk : chunks) {
             consumer.accept(chunk);
-            arrays.returnArray(chunk.getWeights(), Scratch.CHUNK_ROWS);
-            for (long[] column : chunk.getColumns()) {
-                arrays.returnArray(column, Scratch.CHUNK_ROWS);
-            }
-        }
-        chunks.clear();
-    }
-
-    private Batch getOpenChunk() {
-        if (chunks.isEmpty() || chunks.getLast().getRowCount() == Scratch.CHUNK_ROWS) {
-            long[][] columns = new long[width][];
-            for (int column = 0; column < width; column++) {
-                columns[column] = arrays.takeArray(Scratch.CHUNK_ROWS);
-            }
-            chunks.add(new Batch(columns, arrays.takeArray(Scratch.CHUNK_ROWS), 0));
-        }
-        return chunks.getLast();
-    }
+            releaseChunk(chunk);
 }
+chunks.clear();
+}
+
+/** Returns the last chunk, with capacity for {@code count} more rows. The first one grows on demand, to stay compact. */
+private Batch reserveRows(int openRowCount, int count) {
+if (openRowCount == 0) {
+chunks.add(takeChunk(chunks.isEmpty() ? count : Scratch.CHUNK_ROWS));
+} else if (chunks.getLast().getWeights().length < openRowCount + count) {
+Batch full = chunks.removeLast();
+chunks.add(takeChunk(openRowCount + count));
+chunks.getLast().appendAll(full);
+releaseChunk(full);
+}
+return chunks.getLast();
+}
+
+private Batch takeChunk(int rowCount) {
+int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
+long[][] columns = new long[width][];
+for (int column = 0; column < width; column++) { columns[column] = arrays.takeArray(capacity); }
+return new Batch(columns, arrays.takeArray(capacity), 0);
+}
+
+private void releaseChunk(Batch chunk) {
+arrays.returnArray(chunk.getWeights(), chunk.getWeights().length);
+for (long[] column : chunk.getColumns()) { arrays.returnArray(column, column.length); }
+}
+
+    }

@@ -16,7 +16,7 @@ public final class KeyTable {
     private static final int MIN_CAPACITY = 32;
     private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private static final int SLOTS_PER_KEY = 4;
-    private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 12;
+    private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 15;
     private static final long[] NO_WORDS = {};
     private static final int[] NO_SLOTS = {};
 
@@ -30,6 +30,9 @@ public final class KeyTable {
     private int numberBits;
     private int size;
     private int previousSize;
+
+/** Whether that held for the last chunk, so that searching before inserting is probably futile. */
+private boolean areMostKeysNew;
 
     /** @param valueWidth the number of words that the owner stores with each key */
     public KeyTable(int keyWidth, int valueWidth, Scratch scratch) {
@@ -62,17 +65,17 @@ public final class KeyTable {
         }
         int[] hashes = hashKeys(rows.getColumns(), count);
         int[] absentRows = scratch.allocateIndexes();
-        int absentCount = findHashes(hashes, count, numbers, absentRows);
-        int oldSize = size;
-        for (int from = 0; from < absentCount; ) {
-            if (getCapacity() - size <= getCapacity() / 16) {
-                grow();
-            }
-            int to = Math.min(absentCount, from + getCapacity() - size);
-            insertHashes(rows, hashes, absentRows, from, to, numbers);
-            from = to;
-        }
-        if (size - oldSize < count && !hasKeys(rows, numbers)) {
+        prefetchSlots(hashes, count, numbers);
+int absentCount = count;
+if (size == 0 || areMostKeysNew) { Scratch.listAllRows(absentRows, count); } else { absentCount = findHashes(hashes, count, numbers, absentRows); }
+int oldSize = size;
+for (int from = 0; from < absentCount; ) {
+if (size == getCapacity()) { grow(); }
+from = insertHashes(rows, hashes, absentRows, from, absentCount, numbers);
+}
+areMostKeysNew = size - oldSize > count - count / 8;
+
+    if (size - oldSize < count && !hasKeys(rows, numbers)) {
             resolveCollisions(rows, hashes, numbers);
         }
         scratch.release(mark);
@@ -99,22 +102,26 @@ public final class KeyTable {
         return hashes;
     }
 
-    /** Numbers the rows whose hash is in its first two slots, lists the others, and returns their count. */
+    private void prefetchSlots(int[] hashes, int count, int[] homeSlots) {
+if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) {
+int shift = Integer.numberOfLeadingZeros(slots.length - 1);
+for (int row = 0; row < count; row++) { homeSlots[row] = hashes[row] >>> shift; }
+scratch.getPrefetcher().prefetchElements(slots, homeSlots, count);
+}
+}
+
+/** Numbers the rows whose hash is in its first two slots, lists the others, and returns their count. */
     private int findHashes(int[] hashes, int count, int[] numbers, int[] absentRows) {
         int[] table = slots;
         int mask = table.length - 1;
         int shift = Integer.numberOfLeadingZeros(mask);
         int bits = numberBits;
-        for (int row = 0; row < count; row++) {
-            numbers[row] = hashes[row] >>> shift;
-        }
-        if (table.length >= MIN_PREFETCHED_SLOT_COUNT) {
-            scratch.getPrefetcher().prefetchElements(table, numbers, count);
-        }
-        // Subtracting the base leaves a matching slot's key number, and more than any number of another slot, unsigned.
+        
+
+    // Subtracting the base leaves a matching slot's key number, and more than any number of another slot, unsigned.
         for (int row = 0; row < count; row++) {
             int base = (hashes[row] << bits) + 1 + Integer.MIN_VALUE;
-            int slot = numbers[row];
+            int slot = hashes[row] >>> shift;
             numbers[row] = Math.min(table[slot & mask] - base, table[(slot + 1) & mask] - base) - Integer.MIN_VALUE;
         }
         int absentCount = 0;
@@ -126,16 +133,17 @@ public final class KeyTable {
         return absentCount;
     }
 
-    /** Numbers {@code absentRows[from..to)} by their hashes alone, and appends the new keys. */
-    private void insertHashes(Batch rows, int[] hashes, int[] absentRows, int from, int to, int[] numbers) {
+    /** Numbers {@code absentRows[from..to)} by hash alone and appends the new keys, until the table is full; returns the next index. */
+private int insertHashes(Batch rows, int[] hashes, int[] absentRows, int from, int to, int[] numbers) {
         int[] table = slots;
         int mask = table.length - 1;
         int shift = Integer.numberOfLeadingZeros(mask);
         int bits = numberBits;
         int oldSize = size;
         int newSize = size;
-        for (int index = from; index < to; index++) {
-            int row = absentRows[index];
+        int capacity = getCapacity();
+int index = from;
+for (; index < to && newSize < capacity; index++) { int row = absentRows[index];
             int tag = hashes[row] << bits;
             int slot = hashes[row] >>> shift;
             int content = table[slot & mask];
@@ -150,6 +158,7 @@ public final class KeyTable {
             numbers[row] = content - tag - 1;
         }
         appendKeys(rows, absentRows, from, newSize - oldSize);
+return index;
     }
 
     private void appendKeys(Batch rows, int[] newRows, int from, int count) {

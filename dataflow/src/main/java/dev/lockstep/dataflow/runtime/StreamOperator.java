@@ -19,6 +19,7 @@ public abstract class StreamOperator {
     protected final Scratch scratch;
     private final List<Edge> consumers = new ArrayList<>();
     private final OperatorTimer timer;
+private final Runnable memoryCheck;
     private boolean hasFailed;
     private long inputRowCount;
     private long selfNanos;
@@ -29,6 +30,7 @@ public abstract class StreamOperator {
     protected StreamOperator(OperatorContext context) {
         this.context = context;
         this.timer = context.getShard().timer();
+this.memoryCheck = context.getShard().memoryCheck();
         this.pool = context.getShard().getPool();
         this.scratch = context.getShard().scratch();
     }
@@ -67,7 +69,7 @@ public abstract class StreamOperator {
         if (hasFailed || rows.isEmpty()) {
             return;
         }
-        context.getShard().memoryCheck().run();
+        memoryCheck.run();
         inputRowCount += rows.getRowCount();
         long mark = scratch.getMark();
         StreamOperator caller = timer.switchTo(this);

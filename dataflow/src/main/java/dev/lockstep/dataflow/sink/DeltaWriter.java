@@ -1,49 +1,77 @@
 package dev.lockstep.dataflow.sink;
 
-import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ValuePool;
+import java.util.List;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
-import java.util.List;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.output.DeltaChecksum;
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Scratch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import com.google.common.primitives.Bytes;
 
-/** Collects one view's delta for the current timestamp, encoding each chunk while it is still cached. */
+/** Collects the deltas of a sink's views for the current timestamp, encoding each chunk while it is still cached. */
 final class DeltaWriter {
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
-
-    private final int viewId;
+    private final int[] viewIds;
     private final DeltaCodec codec;
     private final ValuePool pool;
-    private ByteWriter bytes = new ByteWriter();
-    private int rowCount;
-    private long checksum;
+    private final Scratch scratch;
+    private final List<Block> blocks = new ArrayList<>();
 
-    DeltaWriter(int viewId, DeltaCodec codec, ValuePool pool) {
-        this.viewId = viewId;
+    /** One view's encoded rows of one chunk. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Block(int route, int rowCount, long checksum, byte[] bytes) {}
+
+    /** @param viewIds by route index */
+    DeltaWriter(int[] viewIds, DeltaCodec codec, ValuePool pool, Scratch scratch) {
+        this.viewIds = viewIds;
         this.codec = codec;
         this.pool = pool;
+        this.scratch = scratch;
     }
 
-    /** Adds the rows {@code selection[from..to)} of a chunk, given each of the chunk's rows' part of the checksum. */
-    void addRows(Batch rows, long[] rowChecksums, int[] selection, int from, int to) {
-        rowCount += to - from;
+    /**
+     * Adds a chunk of the views' rows.
+     *
+     * @param sortedRows the row indexes, ordered by route
+     * @param ends by route, where its rows end in {@code sortedRows}
+     */
+    void addRows(Batch rows, int[] sortedRows, int[] ends) {
+        long[] rowChecksums = scratch.allocateColumn();
+        DeltaChecksum.computeByRow(rows, pool, rowChecksums);
+        for (int route = 0, from = 0; route < ends.length; from = ends[route++]) {
+            if (from < ends[route]) {
+                long checksum = 0;
+                for (int index = from; index < ends[route]; index++) { checksum += rowChecksums[sortedRows[index]]; }
+                ByteWriter writer = scratch.getEmptyWriter();
+                codec.encode(rows, sortedRows, from, ends[route], pool, writer);
+                blocks.add(new Block(route, ends[route] - from, checksum, writer.toByteArray()));
+            }
+        }
+    }
+
+    /** Appends the nonempty deltas to {@code deltas}, and starts the next timestamp. */
+    void takeDeltas(List<ViewDelta> deltas) {
+        blocks.sort(Comparator.comparingInt(Block::route));
+        for (int from = 0, to = 0; from < blocks.size(); from = to) {
+            while (to < blocks.size() && blocks.get(to).route() == blocks.get(from).route()) { to++; }
+            deltas.add(joinBlocks(from, to));
+        }
+        blocks.clear();
+    }
+
+    private ViewDelta joinBlocks(int from, int to) {
+        int rowCount = 0;
+        long checksum = 0;
+        byte[][] parts = new byte[to - from][];
         for (int index = from; index < to; index++) {
-            checksum += rowChecksums[selection[index]];
+            Block block = blocks.get(index);
+            rowCount += block.rowCount();
+            checksum += block.checksum();
+            parts[index - from] = block.bytes();
         }
-        codec.encode(rows, selection, from, to, pool, bytes);
-    }
-
-    /** Appends the delta to {@code deltas} unless it is empty, and starts the next. */
-    void takeDelta(List<ViewDelta> deltas) {
-        if (rowCount == 0) {
-            return;
-        }
-        deltas.add(new ViewDelta(viewId, rowCount, checksum, bytes.toByteArray()));
-        if (bytes.getArray().length > MAX_RETAINED_BYTES) {
-            bytes = new ByteWriter();
-        }
-        bytes.clear();
-        rowCount = 0;
-        checksum = 0;
+        return new ViewDelta(viewIds[blocks.get(from).route()], rowCount, checksum, parts.length == 1 ? parts[0] : Bytes.concat(parts));
     }
 }

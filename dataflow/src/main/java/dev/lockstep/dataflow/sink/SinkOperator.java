@@ -37,7 +37,8 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     private final Operator.Sink sink;
     private final ViewMapper mapper;
 
-    private final List<DeltaWriter> writers;
+    private final int routeCount;
+private final DeltaWriter writer;
     private final List<ViewRows> storedViews = new ArrayList<>();
     private final int[] viewColumns;
     private final int[] storedColumns;
@@ -45,17 +46,17 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     private final @Nullable RowAccumulator pendingRows;
 
     private boolean isPublishing;
-    private boolean hasOutput;
+    
 
     /** @param storesRows whether the views are read later, which the result of an ad hoc query is not */
     public SinkOperator(OperatorContext context, Operator.Sink sink, DeltaCodec codec, boolean storesRows) {
         super(context);
         this.sink = sink;
 
-        writers = sink.routes().stream()
-                .map(route -> new DeltaWriter(route.viewId(), codec, pool))
-                .toList();
-        List<Expression> columns = new ArrayList<>(sink.expressions());
+        routeCount = sink.routes().size();
+writer = new DeltaWriter(Ints.toArray(getViewIds()), codec, pool, scratch);
+
+    List<Expression> columns = new ArrayList<>(sink.expressions());
         if (storesRows && !sink.readsInputState()) {
             Distribution distribution = addDistributionColumns(context.getInput(0), columns);
             StreamShape shape = new StreamShape(
@@ -115,7 +116,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     /** Makes the views readable; {@code input} is the operator that feeds this sink. */
     public void registerViews(ShardReader reader, StreamOperator input) {
-        for (int route = 0; route < writers.size(); route++) {
+        for (int route = 0; route < routeCount; route++) {
             ViewSource source = hasFailed() || input.hasFailed() ? createEmptySource() : createSource(route, input);
             reader.setView(getViewIds().get(route), source);
         }
@@ -123,12 +124,8 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     /** Appends the timestamp's nonempty deltas. */
     public void takeDeltas(List<ViewDelta> deltas) {
-        if (hasOutput) {
-            hasOutput = false;
-            List<ViewDelta> target = hasFailed() ? new ArrayList<>() : deltas;
-            writers.forEach(writer -> writer.takeDelta(target));
-        }
-    }
+        writer.takeDeltas(hasFailed() ? new ArrayList<>() : deltas);
+}
 
     private ViewSource createEmptySource() {
         RowTable table = context.getShard()
@@ -193,26 +190,18 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     /** Stores and encodes a chunk of the consolidated delta, whose last column is the route index. */
     private void publishRows(Batch routedRows) {
-        int[] ends = new int[writers.size()];
+        int[] ends = new int[routeCount];
         int[] sortedRows = sortByRoute(routedRows, ends);
-        Batch viewRows = Batches.projectColumns(routedRows, viewColumns);
-        long[] checksums = scratch.allocateColumn();
-        if (isPublishing) {
-            hasOutput = true;
-            DeltaChecksum.computeByRow(viewRows, pool, checksums);
-        }
-        for (int route = 0, from = 0; route < ends.length; from = ends[route++]) {
-            if (from < ends[route] && !storedViews.isEmpty()) {
-                long mark = scratch.getMark();
-                Batch storedRows = Batches.projectColumns(routedRows, storedColumns);
-                storedViews.get(route).addRows(scratch.gatherRows(storedRows, sortedRows, from, ends[route] - from));
-                scratch.release(mark);
-            }
-            if (from < ends[route] && isPublishing) {
-                writers.get(route).addRows(viewRows, checksums, sortedRows, from, ends[route]);
-            }
-        }
-    }
+        for (int route = 0, from = 0; route < storedViews.size(); from = ends[route++]) {
+if (from < ends[route]) {
+long mark = scratch.getMark();
+Batch storedRows = Batches.projectColumns(routedRows, storedColumns);
+storedViews.get(route).addRows(scratch.gatherRows(storedRows, sortedRows, from, ends[route] - from));
+scratch.release(mark);
+}
+}
+if (isPublishing) { writer.addRows(Batches.projectColumns(routedRows, viewColumns), sortedRows, ends); }
+}
 
     /** Returns the row indexes ordered by route, and sets {@code ends} to the end of each route's. */
     private int[] sortByRoute(Batch routedRows, int[] ends) {

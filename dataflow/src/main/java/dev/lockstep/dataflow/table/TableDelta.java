@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.dataflow.runtime.Scratch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import java.util.function.IntToLongFunction;
  */
 public final class TableDelta {
     /** The most rows in a chunk. */
-    public static final int MAX_ROW_COUNT = 1024;
+    public static final int MAX_ROW_COUNT = Scratch.CHUNK_ROWS;
 
     private final int tableId;
     private final Batch rows;

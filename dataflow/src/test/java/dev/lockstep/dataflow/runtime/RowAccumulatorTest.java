@@ -1,0 +1,108 @@
+package dev.lockstep.dataflow.runtime;
+
+import dev.lockstep.core.ValuePool;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import dev.lockstep.expression.value.Measures;
+import dev.lockstep.core.DataType;
+import java.util.stream.IntStream;
+import dev.lockstep.core.IntegerWords;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Map;
+import dev.lockstep.core.Batch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.math.BigInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowAccumulatorTest {
+    private final ValuePool pool = new ValuePool();
+    private final Scratch scratch = new Scratch();
+
+    /** Among 400,000 keys, about 18 pairs have the same 32-bit hash. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 3000, 400_000})
+    void sumsByKeyInTheOrderOfFirstOccurrence(int keyCount) {
+        RowAccumulator accumulator = new RowAccumulator(2, 1, pool, scratch);
+        Random random = new Random(keyCount);
+        long[] keys = random.longs(keyCount).toArray();
+        for (int timestamp = 0; timestamp < 2; timestamp++) {
+            Batch rows = new Batch(3);
+            long[] expectedSums = new long[keyCount];
+            for (int row = 0; row < 2 * keyCount + 1000; row++) {
+                int keyIndex = row < keyCount ? row : random.nextInt(keyCount);
+                rows.appendRow(new long[] {keys[keyIndex], keyIndex, row}, 1);
+                expectedSums[keyIndex] += row;
+            }
+            scratch.forEachChunk(rows, accumulator::addRows);
+
+            Batch sums = drainRows(accumulator, 3);
+            long[] actualSums = new long[keyCount];
+            IntStream.range(0, keyCount).forEach(row -> actualSums[(int) sums.getWord(1, row)] = sums.getWord(2, row));
+            assertThat(sums.getRowCount()).isEqualTo(keyCount);
+            assertThat(Arrays.mismatch(actualSums, expectedSums)).isEqualTo(-1);
+            assertThat(Arrays.copyOf(sums.getColumn(1), 3)).containsExactly(0, 1, 2);
+        }
+    }
+
+    @Test
+    void sumsMeasuresBeyondALongExactly() {
+        RowAccumulator accumulator = new RowAccumulator(1, 1, pool, scratch);
+        long measure = (1L << 60) + 1;
+        Batch rows = new Batch(2);
+        IntStream.range(0, 40).forEach(row -> rows.appendRow(new long[] {row % 2, row % 2 == 0 ? measure : 1}, 1));
+        accumulator.addRows(rows);
+        accumulator.addRows(rows);
+
+        Batch sums = drainRows(accumulator, 2);
+
+        long sum = Measures.finishSum(sums.getWord(1, 0), DataType.numericWithScale(0), pool);
+        assertThat(IntegerWords.toBigInteger(sum, pool)).isEqualTo(BigInteger.valueOf(measure).multiply(BigInteger.valueOf(40)));
+        assertThat(sums.getWord(1, 1)).isEqualTo(40);
+    }
+
+    @Test
+    void rejectsAWeightBeyondALong() {
+        Batch rows = new Batch(1);
+        IntStream.range(0, 9).forEach(_ -> rows.appendRow(new long[] {7}, 1L << 60));
+
+        assertThatThrownBy(() -> new RowAccumulator(1, 0, pool, scratch).addRows(rows)).isInstanceOf(ArithmeticException.class);
+    }
+
+    @Test
+    void consolidatesUpdatesWhetherOrNotTheirKeysRepeat() {
+        RowAccumulator accumulator = new RowAccumulator(2, 0, pool, scratch);
+        accumulator.expectUpdates(new int[] {0});
+
+        accumulator.addRows(createUpdate(1, 10, 11));
+        accumulator.addRows(createUpdate(2, 20, 20));
+        assertThat(drainWeights(accumulator)).isEqualTo(Map.of(List.of(1L, 10L), -1L, List.of(1L, 11L), 1L));
+
+        accumulator.addRows(createUpdate(1, 11, 12));
+        accumulator.addRows(createUpdate(1, 12, 13));
+        assertThat(drainWeights(accumulator)).isEqualTo(Map.of(List.of(1L, 11L), -1L, List.of(1L, 13L), 1L));
+
+        accumulator.addRows(createUpdate(1, 13, 14));
+        accumulator.addRows(new Batch(new long[][] {{1}, {14}}, new long[] {-1}, 1));
+        assertThat(drainWeights(accumulator)).isEqualTo(Map.of(List.of(1L, 13L), -1L));
+    }
+
+    private static Batch createUpdate(long key, long oldValue, long newValue) {
+        return Updates.createBatch(new long[][] {{key, key}, {oldValue, newValue}}, 1);
+    }
+
+    private static Map<List<Long>, Long> drainWeights(RowAccumulator accumulator) {
+        Batch rows = drainRows(accumulator, 2);
+        return IntStream.range(0, rows.getRowCount()).boxed()
+                .collect(Collectors.toMap(row -> List.of(rows.getWord(0, row), rows.getWord(1, row)), rows::getWeight));
+    }
+
+    private static Batch drainRows(RowAccumulator accumulator, int width) {
+        Batch rows = new Batch(width);
+        accumulator.drain(rows::appendAll);
+        return rows;
+    }
+}
