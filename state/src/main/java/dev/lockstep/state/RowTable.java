@@ -9,7 +9,6 @@ import dev.lockstep.state.index.GroupIndex;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowStorage;
-import dev.lockstep.state.index.SmallKeyCache;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +40,7 @@ public final class RowTable {
     private final KeyIndex index;
     private final ChangeTracker tracker;
     private final @Nullable GroupIndex groups;
-    private final @Nullable SmallKeyCache smallKeys;
+    
     private @Nullable UndoLog undoLog;
     private int releasedRowLimit;
 
@@ -66,7 +65,7 @@ public final class RowTable {
                         linkColumn)
                 : null;
         tracker = new ChangeTracker(storage, pool, layout.keyWidth());
-        smallKeys = layout.keyWidth() == 1 ? new SmallKeyCache() : null;
+        index.cacheSmallKeys();
     }
 
     public String getName() {
@@ -108,20 +107,17 @@ public final class RowTable {
 
     /** Inserts whole rows, whose keys must be distinct and absent, before the first step and the first checkpoint mark. */
     public void loadRows(long[][] columns, int count) {
-        if (smallKeys != null) {
-            smallKeys.clear();
-        }
+        
         int[] rows = buffers.insertedRows;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int blockSize = Math.min(KeyIndex.BLOCK_SIZE, count - from);
-            int[] hashes = index.hashBlock(columns, from, from + blockSize);
-            index.getSlots().prefetchSlots(hashes, blockSize, buffers);
+            int[] hashes = index.prefetchSlots(columns, from, from + blockSize);
             storage.appendRows(blockSize, rows, buffers.addresses);
             for (int column = 0; column < layout.getWidth(); column++) {
                 buffers.handles.retainAll(columns[column], from, from + blockSize, pool);
                 Memory.scatterWords(buffers.addresses, blockSize, column, columns[column], from);
             }
-            index.getSlots().insertAll(hashes, rows, blockSize);
+            index.insertAll(hashes, rows, blockSize);
             if (groups != null) {
                 groups.linkAll(rows, blockSize);
             }
@@ -151,9 +147,7 @@ public final class RowTable {
 
     /** Sets the first {@code count} of {@code rows} to the rows of the keys, or {@link #ABSENT}. */
     public void findAll(long[][] keyColumns, int count, int[] rows) {
-        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
-            findBlock(keyColumns, from, Math.min(count, from + KeyIndex.BLOCK_SIZE), rows);
-        }
+        index.findAll(keyColumns, count, rows);
     }
 
     /**
@@ -166,7 +160,7 @@ public final class RowTable {
         int absentCount = 0;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
-            absentCount += findBlock(keyColumns, from, to, rows);
+            absentCount += index.findBlock(keyColumns, from, to, rows);
             for (int target = 0; target < columns.length; target++) {
                 Memory.gatherWords(buffers.addresses, to - from, columns[target], targets[target], from);
             }
@@ -178,7 +172,7 @@ public final class RowTable {
     public void findAllForUpdate(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
-            findBlock(keyColumns, from, to, rows);
+            index.findBlock(keyColumns, from, to, rows);
             tracker.prefetchFlags(rows, from, to, buffers);
         }
     }
@@ -189,20 +183,12 @@ public final class RowTable {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
             int oldRowCount = getRowCount();
             if (isLoading) {
-                int[] hashes = index.hashBlock(keyColumns, from, to);
-                index.getSlots().prefetchSlots(hashes, to - from, buffers);
-                Arrays.fill(rows, from, to, ABSENT);
-                insertAbsent(keyColumns, from, to, hashes, rows);
-            } else if (findBlock(keyColumns, from, to, rows) > 0) {
-                insertAbsent(
-                        keyColumns,
-                        from,
-                        to,
-                        smallKeys == null ? buffers.hashes : index.hashBlock(keyColumns, from, to),
-                        rows);
-            }
+index.prefetchSlots(keyColumns, from, to);
+Arrays.fill(rows, from, to, ABSENT);
+}
+if (isLoading || index.findBlock(keyColumns, from, to, rows) > 0) { insertAbsent(keyColumns, from, to, buffers.hashes, rows); }
 
-            isLoading = getRowCount() - oldRowCount == KeyIndex.BLOCK_SIZE;
+    isLoading = getRowCount() - oldRowCount == KeyIndex.BLOCK_SIZE;
             tracker.prefetchFlags(rows, from, to, buffers);
         }
     }
@@ -409,25 +395,7 @@ public final class RowTable {
         storage.free();
     }
 
-    /** Like {@link KeyIndex#findBlock}. Without a cache of small keys, it leaves the keys' hashes in the shared buffer. */
-    private int findBlock(long[][] keyColumns, int from, int to, int[] rows) {
-        if (smallKeys != null && smallKeys.tryFindAll(keyColumns[0], from, to, rows)) {
-            storage.cacheRows(rows, from, to, buffers);
-            storage.prefetchRows(rows, from, to, buffers);
-            return KeyIndex.countAbsent(rows, from, to);
-        }
-        int absentCount = index.findBlock(keyColumns, from, to, index.hashBlock(keyColumns, from, to), rows);
-        if (smallKeys != null) {
-            smallKeys.putAll(keyColumns[0], from, to, rows);
-        }
-        return absentCount;
-    }
-
-    private void invalidateSmallKey(int row) {
-        if (smallKeys != null) {
-            smallKeys.invalidate(get(row, 0));
-        }
-    }
+    
 
     private void insertAbsent(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
         int insertedCount = 0;
@@ -454,7 +422,6 @@ public final class RowTable {
             Memory.putWord(address, column, key[column]);
             pool.retain(key[column]);
         }
-        invalidateSmallKey(row);
         tracker.markInserted(row);
         if (undoLog != null) {
             undoLog.logInsert(row);
@@ -463,8 +430,7 @@ public final class RowTable {
     }
 
     private void destroyRow(int row, int hash) {
-        index.getSlots().remove(hash, row);
-        invalidateSmallKey(row);
+        index.remove(hash, row);
         tracker.markRemoved(row);
         if (undoLog != null) {
             undoLog.logRemove(row, storage.getAddress(row));

@@ -1,5 +1,6 @@
 package dev.lockstep.state.index;
 
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
@@ -28,6 +29,7 @@ public final class KeyIndex {
     private final long[] keyBuffer;
     private final IntPredicate matchesProbeKey = this::hasProbeKey;
     private long[] probeKey;
+private @Nullable SmallKeyCache smallKeys;
 
     /**
      * @param seed differs between tables, because copying one table into another in hash order would otherwise build
@@ -45,7 +47,10 @@ public final class KeyIndex {
         this.probeKey = keyBuffer;
     }
 
-    public HashIndex getSlots() {
+    /** Turns the {@link SmallKeyCache} on. Entries must then be added and removed through this class, not its slots. */
+public void cacheSmallKeys() { smallKeys = width == 1 ? new SmallKeyCache() : null; }
+
+public HashIndex getSlots() {
         return slots;
     }
 
@@ -70,8 +75,28 @@ public final class KeyIndex {
     /** Returns the row with this key, or else indexes the key as that of {@code newRow} and returns -1. */
     public int insertIfAbsent(int hash, long[] key, int newRow) {
         probeKey = key;
-        return slots.insertIfAbsent(hash, newRow, matchesProbeKey);
-    }
+        int row = slots.insertIfAbsent(hash, newRow, matchesProbeKey);
+if (smallKeys != null && row < 0) { smallKeys.invalidate(key[0]); }
+return row;
+}
+
+/** Indexes the first {@code count} of {@code rows}, whose keys must be distinct and absent. */
+public void insertAll(int[] hashes, int[] rows, int count) {
+slots.insertAll(hashes, rows, count);
+if (smallKeys != null) { smallKeys.clear(); }
+}
+
+public void remove(int hash, int row) {
+slots.remove(hash, row);
+if (smallKeys != null) { smallKeys.invalidate(loadKey(row)[0]); }
+}
+
+/** Returns the hashes of a block of keys, in the shared buffer, after loading their slots into the cache. */
+public int[] prefetchSlots(long[][] keyColumns, int from, int to) {
+int[] hashes = hashBlock(keyColumns, from, to);
+slots.prefetchSlots(hashes, to - from, buffers);
+return hashes;
+}
 
     /**
      * Sets {@code rows[from..to)} to a row with each hash, or -1, loads those rows into the cache, and leaves their
@@ -79,7 +104,11 @@ public final class KeyIndex {
      */
     public void findCandidates(int[] hashes, int[] rows, int from, int to) {
         slots.findFirstAll(hashes, rows, from, to, buffers);
-        storage.cacheRows(rows, from, to, buffers);
+prefetchRows(rows, from, to);
+}
+
+private void prefetchRows(int[] rows, int from, int to) {
+storage.cacheRows(rows, from, to, buffers);
         storage.prefetchRows(rows, from, to, buffers);
     }
 
@@ -115,7 +144,7 @@ public final class KeyIndex {
     }
 
     /** Returns the hashes of the keys from {@code from} to {@code to}, in a shared buffer that starts at index 0. */
-    public int[] hashBlock(long[][] keyColumns, int from, int to) {
+    private int[] hashBlock(long[][] keyColumns, int from, int to) {
         int count = to - from;
         long[] states = buffers.words;
         Arrays.fill(states, 0, count, seed);
@@ -131,18 +160,25 @@ public final class KeyIndex {
 
     /**
      * Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. The shared buffer
-     * then holds the rows' addresses, and some valid address for each absent key.
-     */
-    public int findBlock(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
-        findCandidates(hashes, rows, from, to);
-        for (int column = 0; column < width; column++) {
+     * then holds the rows' addresses, some valid one for an absent key, and if any key is absent the keys' hashes.
+ */
+public int findBlock(long[][] keyColumns, int from, int to, int[] rows) {
+if (smallKeys != null && smallKeys.tryFindAll(keyColumns[0], from, to, rows)) {
+int absentCount = countAbsent(rows, from, to);
+if (absentCount > 0) { hashBlock(keyColumns, from, to); }
+prefetchRows(rows, from, to);
+return absentCount;
+}
+int[] hashes = hashBlock(keyColumns, from, to);
+findCandidates(hashes, rows, from, to);
+
+    for (int column = 0; column < width; column++) {
             verifyCandidates(keyColumns, column, from, to, hashes, rows);
         }
-        return countAbsent(rows, from, to);
-    }
+        if (smallKeys != null) { smallKeys.putAll(keyColumns[0], from, to, rows); }
+return countAbsent(rows, from, to); }
 
-    /** Returns the number of elements of {@code rows[from..to)} that are -1. */
-    public static int countAbsent(int[] rows, int from, int to) {
+private static int countAbsent(int[] rows, int from, int to) {
         int absentCount = 0;
         for (int index = from; index < to; index++) {
             absentCount += rows[index] >>> (Integer.SIZE - 1);
@@ -154,7 +190,7 @@ public final class KeyIndex {
     public void findAll(long[][] keyColumns, int count, int[] rows) {
         for (int from = 0; from < count; from += BLOCK_SIZE) {
             int to = Math.min(count, from + BLOCK_SIZE);
-            findBlock(keyColumns, from, to, hashBlock(keyColumns, from, to), rows);
+            findBlock(keyColumns, from, to, rows);
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * Remembers the results of lookups in a table whose key is one small integer, such as a dimension's serial id, in an array
  * indexed by the key. A cached lookup needs no hash, search or comparison.
  */
-public final class SmallKeyCache {
+final class SmallKeyCache {
     private static final int KEY_BITS = 16;
     private static final int UNKNOWN = 0;
 
@@ -17,7 +17,7 @@ public final class SmallKeyCache {
     private int[] entries = new int[0];
 
     /** Returns false unless all of {@code keys[from..to)} are cached, and then sets their {@code rows}, -1 if absent. */
-    public boolean tryFindAll(long[] keys, int from, int to, int[] rows) {
+    boolean tryFindAll(long[] keys, int from, int to, int[] rows) {
         int[] table = entries;
         if (table.length == 0 || combineBits(keys, from, to, Integer.numberOfTrailingZeros(table.length)) != 0) {
             return false;
@@ -32,7 +32,7 @@ public final class SmallKeyCache {
     }
 
     /** Records the rows of {@code keys[from..to)}, if all of them are small. */
-    public void putAll(long[] keys, int from, int to, int[] rows) {
+    void putAll(long[] keys, int from, int to, int[] rows) {
         if (combineBits(keys, from, to, KEY_BITS) != 0) {
             return;
         }
@@ -46,13 +46,13 @@ public final class SmallKeyCache {
     }
 
     /** Must be called when a key is inserted or removed. */
-    public void invalidate(long key) {
+    void invalidate(long key) {
         if (Long.compareUnsigned(key, entries.length) < 0) {
             entries[(int) key] = UNKNOWN;
         }
     }
 
-    public void clear() {
+    void clear() {
         entries = new int[0];
     }
 
