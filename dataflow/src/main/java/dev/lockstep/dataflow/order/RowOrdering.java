@@ -49,13 +49,21 @@ final class RowOrdering implements Comparator<long[]> {
 
     @Override
     public int compare(long[] left, long[] right) {
-        int order = compareKeys(left, right, keys.length);
-        // Values such as 1.0 and 1.00 compare as equal without being identical.
-        for (int column = 0; order == 0 && column < left.length; column++) {
-            order = Long.compare(pool.hash(left[column]), pool.hash(right[column]));
-        }
-        return order;
-    }
+        return compareAt(left, 0, right);
+}
+
+/** Like {@link #compare}, for a left row that starts at {@code leftOffset}. */
+int compareAt(long[] left, int leftOffset, long[] right) {
+int order = compareKeys(left, leftOffset, right, keys.length);
+// Values such as 1.0 and 1.00 compare as equal without being identical.
+for (int column = 0; order == 0 && column < getWidth(); column++) {
+if (left[leftOffset + column] != right[column]) { order = Long.compare(pool.hash(left[leftOffset + column]), pool.hash(right[column])); }
+}
+return order;
+}
+
+/** Returns the number of columns of a row. */
+int getWidth() { return keys.length - sortKeyCount; }
 
     /** Compares two rows of one column. */
     int compareSingleColumn(long left, long right) {
@@ -79,7 +87,7 @@ final class RowOrdering implements Comparator<long[]> {
 
     /** Compares by the sort keys alone; rows that are equal in this order are peers. */
     int compareSortKeys(long[] left, long[] right) {
-        return compareKeys(left, right, sortKeyCount);
+        return compareKeys(left, 0, right, sortKeyCount);
     }
 
     /** Compares a row's first sort key with {@code word}. */
@@ -88,11 +96,10 @@ final class RowOrdering implements Comparator<long[]> {
         return key == word ? 0 : compareWords(keys[0], key, word);
     }
 
-    private int compareKeys(long[] left, long[] right, int keyCount) {
+    private int compareKeys(long[] left, int leftOffset, long[] right, int keyCount) {
         for (int index = 0; index < keyCount; index++) {
             Key key = keys[index];
-            if (left[key.column] != right[key.column]) {
-                int order = compareWords(key, left[key.column], right[key.column]);
+            if (left[leftOffset + key.column] != right[key.column]) { int order = compareWords(key, left[leftOffset + key.column], right[key.column]);
                 if (order != 0) {
                     return order;
                 }

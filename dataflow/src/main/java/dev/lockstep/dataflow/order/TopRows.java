@@ -1,8 +1,6 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,8 @@ final class TopRows {
 
     private final RowOrdering ordering;
     private final long limit;
-    private final TreeMap<long[], Long> selection;
-    private final TreeMap<long[], Long> reserve;
+    private final SortedRows selection;
+    private final SortedRows reserve;
     private long selectedWeight;
     private int reserveCapacity = INITIAL_RESERVE;
     /** The last row that is held, or null if the whole partition is. */
@@ -29,8 +27,8 @@ final class TopRows {
     TopRows(RowOrdering ordering, long limit) {
         this.ordering = ordering;
         this.limit = limit;
-        this.selection = new TreeMap<>(ordering);
-        this.reserve = new TreeMap<>(ordering);
+        this.selection = new SortedRows(ordering);
+        this.reserve = new SortedRows(ordering);
     }
 
     TopRows(RowOrdering ordering, long limit, RowSource partition) {
@@ -51,11 +49,11 @@ final class TopRows {
     }
 
     void forEachSelectedRow(ObjLongConsumer<long[]> visitor) {
-        selection.forEach(visitor::accept);
+        selection.forEachRow(visitor);
     }
 
     long @Nullable [] getFirstRow() {
-        return selection.isEmpty() ? null : selection.firstKey();
+        return selection.isEmpty() ? null : selection.copyFirstRow();
     }
 
     /** Applies the partition's changes, which are already stored, and reports each change of the selection. */
@@ -72,7 +70,7 @@ final class TopRows {
         }
         // The old bound may have been deleted, and its handles are then about to be freed.
         if (bound != null) {
-            bound = reserve.isEmpty() ? selection.lastKey() : reserve.lastKey();
+            bound = reserve.isEmpty() ? selection.copyLastRow() : reserve.copyLastRow();
         }
     }
 
@@ -80,27 +78,26 @@ final class TopRows {
     static void ignoreChange(long[] words, long weight) {}
 
     /** Applies one change; {@link #finishChanges} must follow the last of a timestamp. */
-    void addChange(long[] words, long weight, ObjLongConsumer<long[]> listener) {
-        if (bound != null && ordering.compare(words, bound) > 0) {
+    void addChange(long[] row, long weight, ObjLongConsumer<long[]> listener) { if (bound != null && ordering.compare(row, bound) > 0) {
             return;
         }
-        long[] row = words.clone();
+        
         if (weight < 0) {
-            long fromReserve = Math.min(-weight, reserve.getOrDefault(row, 0L));
-            addWeight(reserve, row, -fromReserve);
+            long fromReserve = Math.min(-weight, reserve.getWeight(row));
+            reserve.addWeight(row, -fromReserve);
             select(row, weight + fromReserve, listener);
-        } else if (!selection.isEmpty() && ordering.compare(row, selection.lastKey()) < 0) {
+        } else if (selection.endsAfter(row)) {
             select(row, weight, listener);
             trimSelection(listener);
         } else {
-            addWeight(reserve, row, weight);
+            reserve.addWeight(row, weight);
         }
         trimReserve();
     }
 
     private void select(long[] row, long weight, ObjLongConsumer<long[]> listener) {
         if (weight != 0) {
-            addWeight(selection, row, weight);
+            selection.addWeight(row, weight);
             selectedWeight = Math.addExact(selectedWeight, weight);
             listener.accept(row, weight);
         }
@@ -108,34 +105,34 @@ final class TopRows {
 
     private void trimSelection(ObjLongConsumer<long[]> listener) {
         while (selectedWeight > limit) {
-            Map.Entry<long[], Long> last = selection.lastEntry();
-            long weight = Math.min(last.getValue(), selectedWeight - limit);
-            select(last.getKey(), -weight, listener);
-            addWeight(reserve, last.getKey(), weight);
+            long[] last = selection.copyLastRow();
+            long weight = Math.min(selection.getLastWeight(), selectedWeight - limit);
+            select(last, -weight, listener);
+            reserve.addWeight(last, weight);
         }
     }
 
     private void fillSelection(ObjLongConsumer<long[]> listener) {
         while (selectedWeight < limit && !reserve.isEmpty()) {
-            Map.Entry<long[], Long> first = reserve.firstEntry();
-            long weight = Math.min(first.getValue(), limit - selectedWeight);
-            addWeight(reserve, first.getKey(), -weight);
-            select(first.getKey(), weight, listener);
+            long[] first = reserve.copyFirstRow();
+            long weight = Math.min(reserve.getFirstWeight(), limit - selectedWeight);
+            reserve.addWeight(first, -weight);
+            select(first, weight, listener);
         }
     }
 
     /** Keeps enough rows to fill the selection, and {@link #reserveCapacity} more. */
     private void trimReserve() {
-        while (reserve.size() - reserveCapacity > limit - selectedWeight) {
-            reserve.pollLastEntry();
-            bound = reserve.lastKey();
+        while (reserve.getSize() - reserveCapacity > limit - selectedWeight) {
+            reserve.removeLastRow();
+            bound = reserve.copyLastRow();
         }
     }
 
     /** Called with an empty reserve, so the selection holds every copy of every row up to its last. */
     private void reloadReserve(RowSource partition) {
         reserveCapacity = Math.clamp(partition.getSize() / ROWS_PER_RESERVED_ROW, INITIAL_RESERVE, 2 * reserveCapacity);
-        long[] lastSelected = selection.isEmpty() ? null : selection.lastKey();
+        long[] lastSelected = selection.isEmpty() ? null : selection.copyLastRow();
         bound = null;
         partition.forEachRow((words, weight) -> {
             if (lastSelected == null || ordering.compare(words, lastSelected) > 0) {
@@ -144,9 +141,6 @@ final class TopRows {
         });
     }
 
-    private static void addWeight(Map<long[], Long> rows, long[] row, long weight) {
-        if (weight != 0) {
-            rows.merge(row, weight, (sum, addend) -> sum + addend == 0 ? null : sum + addend);
-        }
+    
+
     }
-}
