@@ -40,7 +40,7 @@ public final class RowTable {
     private final KeyIndex index;
     private final ChangeTracker tracker;
     private final @Nullable GroupIndex groups;
-    
+
     private @Nullable UndoLog undoLog;
     private int releasedRowLimit;
 
@@ -107,7 +107,7 @@ public final class RowTable {
 
     /** Inserts whole rows, whose keys must be distinct and absent, before the first step and the first checkpoint mark. */
     public void loadRows(long[][] columns, int count) {
-        
+
         int[] rows = buffers.insertedRows;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int blockSize = Math.min(KeyIndex.BLOCK_SIZE, count - from);
@@ -183,12 +183,14 @@ public final class RowTable {
             int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
             int oldRowCount = getRowCount();
             if (isLoading) {
-index.prefetchSlots(keyColumns, from, to);
-Arrays.fill(rows, from, to, ABSENT);
-}
-if (isLoading || index.findBlock(keyColumns, from, to, rows) > 0) { insertAbsent(keyColumns, from, to, buffers.hashes, rows); }
+                index.prefetchSlots(keyColumns, from, to);
+                Arrays.fill(rows, from, to, ABSENT);
+            }
+            if (isLoading || index.findBlock(keyColumns, from, to, rows) > 0) {
+                insertAbsent(keyColumns, from, to, buffers.hashes, rows);
+            }
 
-    isLoading = getRowCount() - oldRowCount == KeyIndex.BLOCK_SIZE;
+            isLoading = getRowCount() - oldRowCount == KeyIndex.BLOCK_SIZE;
             tracker.prefetchFlags(rows, from, to, buffers);
         }
     }
@@ -394,8 +396,6 @@ if (isLoading || index.findBlock(keyColumns, from, to, rows) > 0) { insertAbsent
         index.getSlots().free();
         storage.free();
     }
-
-    
 
     private void insertAbsent(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {
         int insertedCount = 0;

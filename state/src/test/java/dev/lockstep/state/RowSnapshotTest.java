@@ -1,20 +1,20 @@
 package dev.lockstep.state;
 
-import dev.lockstep.core.Words;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.state.memory.MemoryBudget;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,30 +127,35 @@ class RowSnapshotTest {
     }
 
     @Test
-void undoesBatchedWritesOfAnyDifference() {
-long[] words = {0, 1, -1, (1 << 21) - 1, 1 << 21, -(1 << 21), 1 - (1 << 21), Long.MAX_VALUE, Words.MIN_INLINE};
-RowTable cells = store.openTable("cells", TableLayout.of(1, 1).withVersioning(true));
-int count = words.length * words.length;
-long[] oldWords = IntStream.range(0, count).mapToLong(index -> words[index / words.length]).toArray();
-long[] newWords = IntStream.range(0, count).mapToLong(index -> words[index % words.length]).toArray();
-int[] rows = new int[count];
-long[] addresses = new long[count];
-store.beginStep(1);
-cells.findOrInsertAll(new long[][] {LongStream.range(0, count).toArray()}, count, rows);
-cells.getAddresses(rows, count, addresses);
-cells.setAll(rows, addresses, count, 1, new long[count], oldWords);
-store.beginStep(2);
-cells.setAll(rows, addresses, count, 1, oldWords, newWords);
+    void undoesBatchedWritesOfAnyDifference() {
+        long[] words = {0, 1, -1, (1 << 21) - 1, 1 << 21, -(1 << 21), 1 - (1 << 21), Long.MAX_VALUE, Words.MIN_INLINE};
+        RowTable cells = store.openTable("cells", TableLayout.of(1, 1).withVersioning(true));
+        int count = words.length * words.length;
+        long[] oldWords = IntStream.range(0, count)
+                .mapToLong(index -> words[index / words.length])
+                .toArray();
+        long[] newWords = IntStream.range(0, count)
+                .mapToLong(index -> words[index % words.length])
+                .toArray();
+        int[] rows = new int[count];
+        long[] addresses = new long[count];
+        store.beginStep(1);
+        cells.findOrInsertAll(new long[][] {LongStream.range(0, count).toArray()}, count, rows);
+        cells.getAddresses(rows, count, addresses);
+        cells.setAll(rows, addresses, count, 1, new long[count], oldWords);
+        store.beginStep(2);
+        cells.setAll(rows, addresses, count, 1, oldWords, newWords);
 
-for (int key = 0; key < count; key++) {
-Batch versions = new Batch(2);
-RowSnapshot.lookUp(store, cells, 1, List.of(new long[] {key}), versions);
-RowSnapshot.lookUp(store, cells, 2, List.of(new long[] {key}), versions);
-assertThat(Arrays.copyOf(versions.getColumn(1), versions.getRowCount())).containsExactly(oldWords[key], newWords[key]);
-}
-}
+        for (int key = 0; key < count; key++) {
+            Batch versions = new Batch(2);
+            RowSnapshot.lookUp(store, cells, 1, List.of(new long[] {key}), versions);
+            RowSnapshot.lookUp(store, cells, 2, List.of(new long[] {key}), versions);
+            assertThat(Arrays.copyOf(versions.getColumn(1), versions.getRowCount()))
+                    .containsExactly(oldWords[key], newWords[key]);
+        }
+    }
 
-private void runStep(int groupCount, int changeCount) {
+    private void runStep(int groupCount, int changeCount) {
         store.beginStep(store.getTimestamp() + STEP_MILLIS);
         double removalProbability = random.nextDouble();
         for (int index = 0; index < changeCount; index++) {

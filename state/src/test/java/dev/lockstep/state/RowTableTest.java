@@ -1,6 +1,5 @@
 package dev.lockstep.state;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,22 +84,28 @@ class RowTableTest {
     }
 
     @Test
-void findsSmallKeysAfterTheyAreInsertedOrRemoved() {
-RowTable table = store.openTable("t", TableLayout.of(1, 0));
-Random random = new Random(1);
-long[][] keys = {LongStream.range(0, 50).toArray()};
-int[] rows = new int[50];
-for (int round = 0; round < 500; round++) {
-int row = table.findOrInsert(new long[] {random.nextInt(rows.length)});
-if (random.nextBoolean()) { table.remove(row); }
-for (int lookup = 0; lookup < 2; lookup++) {
-table.findAll(keys, rows.length, rows);
-assertThat(rows).isEqualTo(Arrays.stream(keys[0]).mapToInt(key -> table.find(new long[] {key})).toArray());
-}
-}
-}
+    void findsSmallKeysAfterTheyAreInsertedOrRemoved() {
+        RowTable table = store.openTable("t", TableLayout.of(1, 0));
+        Random random = new Random(1);
+        long[][] keys = {LongStream.range(0, 50).toArray()};
+        int[] rows = new int[50];
+        for (int round = 0; round < 500; round++) {
+            int row = table.findOrInsert(new long[] {random.nextInt(rows.length)});
+            if (random.nextBoolean()) {
+                table.remove(row);
+            }
+            for (int lookup = 0; lookup < 2; lookup++) {
+                table.findAll(keys, rows.length, rows);
+                assertThat(rows)
+                        .isEqualTo(Arrays.stream(keys[0])
+                                .mapToInt(key -> table.find(new long[] {key}))
+                                .toArray());
+            }
+        }
+    }
 
-@Test void linksBatchedInsertsIntoOneLargeGroup() {
+    @Test
+    void linksBatchedInsertsIntoOneLargeGroup() {
         RowTable table = store.openTable("t", TableLayout.of(1, 0).withGroupWidth(0));
         int[] rows = new int[100_000];
         table.findOrInsertAll(new long[][] {LongStream.range(0, rows.length).toArray()}, rows.length, rows);

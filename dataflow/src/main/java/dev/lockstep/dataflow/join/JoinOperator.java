@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.join;
 
-import java.util.stream.LongStream;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
@@ -16,6 +15,7 @@ import dev.lockstep.plan.physical.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 abstract class JoinOperator extends StreamOperator {
     static final int LEFT_INPUT = 0;
 
-private static final long[] NULLS = LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
+    private static final long[] NULLS =
+            LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
 
     protected final JoinKind kind;
     protected final int[] leftKeys;
@@ -35,7 +36,6 @@ private static final long[] NULLS = LongStream.generate(() -> Words.NULL).limit(
     protected final int measureCount;
     private final @Nullable ColumnEvaluator residual;
     private final int[] outputColumns;
-    
 
     JoinOperator(OperatorContext context, Operator.Join join) {
         super(context);
@@ -51,7 +51,6 @@ private static final long[] NULLS = LongStream.generate(() -> Words.NULL).limit(
         int firstMeasure = leftCount + rightCount;
         outputColumns = Ints.concat(
                 Ints.toArray(join.outputColumns()), Batches.listRange(firstMeasure, firstMeasure + measureCount));
-        
     }
 
     final boolean hasResidual() {

@@ -34,7 +34,7 @@ import java.util.function.IntToLongFunction;
  */
 public final class ExtremumOperator extends StreamOperator {
     private static final int MIN_CACHED_VALUES = 64;
-private static final int MAX_RETAINED_CHANGE_WORDS = 1 << 18;
+    private static final int MAX_RETAINED_CHANGE_WORDS = 1 << 18;
     /** The state of a call during a timestamp: whether its stored extremum may have lost its last row. */
     private static final long STALE = 1;
 

@@ -50,20 +50,24 @@ final class RowOrdering implements Comparator<long[]> {
     @Override
     public int compare(long[] left, long[] right) {
         return compareAt(left, 0, right);
-}
+    }
 
-/** Like {@link #compare}, for a left row that starts at {@code leftOffset}. */
-int compareAt(long[] left, int leftOffset, long[] right) {
-int order = compareKeys(left, leftOffset, right, keys.length);
-// Values such as 1.0 and 1.00 compare as equal without being identical.
-for (int column = 0; order == 0 && column < getWidth(); column++) {
-if (left[leftOffset + column] != right[column]) { order = Long.compare(pool.hash(left[leftOffset + column]), pool.hash(right[column])); }
-}
-return order;
-}
+    /** Like {@link #compare}, for a left row that starts at {@code leftOffset}. */
+    int compareAt(long[] left, int leftOffset, long[] right) {
+        int order = compareKeys(left, leftOffset, right, keys.length);
+        // Values such as 1.0 and 1.00 compare as equal without being identical.
+        for (int column = 0; order == 0 && column < getWidth(); column++) {
+            if (left[leftOffset + column] != right[column]) {
+                order = Long.compare(pool.hash(left[leftOffset + column]), pool.hash(right[column]));
+            }
+        }
+        return order;
+    }
 
-/** Returns the number of columns of a row. */
-int getWidth() { return keys.length - sortKeyCount; }
+    /** Returns the number of columns of a row. */
+    int getWidth() {
+        return keys.length - sortKeyCount;
+    }
 
     /** Compares two rows of one column. */
     int compareSingleColumn(long left, long right) {
@@ -99,7 +103,8 @@ int getWidth() { return keys.length - sortKeyCount; }
     private int compareKeys(long[] left, int leftOffset, long[] right, int keyCount) {
         for (int index = 0; index < keyCount; index++) {
             Key key = keys[index];
-            if (left[leftOffset + key.column] != right[key.column]) { int order = compareWords(key, left[leftOffset + key.column], right[key.column]);
+            if (left[leftOffset + key.column] != right[key.column]) {
+                int order = compareWords(key, left[leftOffset + key.column], right[key.column]);
                 if (order != 0) {
                     return order;
                 }

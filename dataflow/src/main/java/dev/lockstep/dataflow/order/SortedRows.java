@@ -1,8 +1,8 @@
 package dev.lockstep.dataflow.order;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -27,7 +27,10 @@ final class SortedRows {
         long[] words;
         int end;
 
-        Block(long[] words, int end) { this.words = words; this.end = end; }
+        Block(long[] words, int end) {
+            this.words = words;
+            this.end = end;
+        }
     }
 
     SortedRows(RowOrdering ordering) {
@@ -36,27 +39,41 @@ final class SortedRows {
         this.stride = width + 1;
     }
 
-    int getSize() { return size; }
+    int getSize() {
+        return size;
+    }
 
-    boolean isEmpty() { return size == 0; }
+    boolean isEmpty() {
+        return size == 0;
+    }
 
-    long[] copyFirstRow() { return Arrays.copyOf(blocks.getFirst().words, width); }
+    long[] copyFirstRow() {
+        return Arrays.copyOf(blocks.getFirst().words, width);
+    }
 
     long[] copyLastRow() {
         Block block = blocks.getLast();
         return Arrays.copyOfRange(block.words, block.end - stride, block.end - 1);
     }
 
-    long getFirstWeight() { return blocks.getFirst().words[width]; }
+    long getFirstWeight() {
+        return blocks.getFirst().words[width];
+    }
 
-    long getLastWeight() { return blocks.getLast().words[blocks.getLast().end - 1]; }
+    long getLastWeight() {
+        return blocks.getLast().words[blocks.getLast().end - 1];
+    }
 
     /** Returns whether the last row sorts after {@code row}. */
-    boolean endsAfter(long[] row) { return size > 0 && compareLastRow(blocks.getLast(), row) > 0; }
+    boolean endsAfter(long[] row) {
+        return size > 0 && compareLastRow(blocks.getLast(), row) > 0;
+    }
 
     /** Returns the row's weight, or 0 if it is absent. */
     long getWeight(long[] row) {
-        if (size == 0) { return 0; }
+        if (size == 0) {
+            return 0;
+        }
         Block block = blocks.get(findBlock(row));
         int offset = findRow(block, row);
         return offset < 0 ? 0 : block.words[offset + width];
@@ -64,17 +81,28 @@ final class SortedRows {
 
     /** Adds to a row's weight, and inserts or removes the row as needed. */
     void addWeight(long[] row, long weight) {
-        if (weight == 0) { return; }
-        if (size == 0) { blocks.add(new Block(new long[INITIAL_BLOCK_ROWS * stride], 0)); }
+        if (weight == 0) {
+            return;
+        }
+        if (size == 0) {
+            blocks.add(new Block(new long[INITIAL_BLOCK_ROWS * stride], 0));
+        }
         int blockIndex = findBlock(row);
         Block block = blocks.get(blockIndex);
         int offset = findRow(block, row);
-        if (offset < 0) { insertRow(blockIndex, ~offset, row, weight); return; }
+        if (offset < 0) {
+            insertRow(blockIndex, ~offset, row, weight);
+            return;
+        }
         block.words[offset + width] += weight;
-        if (block.words[offset + width] == 0) { removeRow(blockIndex, offset); }
+        if (block.words[offset + width] == 0) {
+            removeRow(blockIndex, offset);
+        }
     }
 
-    void removeLastRow() { removeRow(blocks.size() - 1, blocks.getLast().end - stride); }
+    void removeLastRow() {
+        removeRow(blocks.size() - 1, blocks.getLast().end - stride);
+    }
 
     void forEachRow(ObjLongConsumer<long[]> visitor) {
         for (Block block : blocks) {
@@ -90,7 +118,11 @@ final class SortedRows {
         int upper = blocks.size() - 1;
         while (lower < upper) {
             int middle = (lower + upper) >>> 1;
-            if (compareLastRow(blocks.get(middle), row) < 0) { lower = middle + 1; } else { upper = middle; }
+            if (compareLastRow(blocks.get(middle), row) < 0) {
+                lower = middle + 1;
+            } else {
+                upper = middle;
+            }
         }
         return lower;
     }
@@ -102,17 +134,27 @@ final class SortedRows {
         while (lower < upper) {
             int middle = (lower + upper) >>> 1;
             int order = ordering.compareAt(block.words, middle * stride, row);
-            if (order == 0) { return middle * stride; }
-            if (order < 0) { lower = middle + 1; } else { upper = middle; }
+            if (order == 0) {
+                return middle * stride;
+            }
+            if (order < 0) {
+                lower = middle + 1;
+            } else {
+                upper = middle;
+            }
         }
         return ~(lower * stride);
     }
 
-    private int compareLastRow(Block block, long[] row) { return ordering.compareAt(block.words, block.end - stride, row); }
+    private int compareLastRow(Block block, long[] row) {
+        return ordering.compareAt(block.words, block.end - stride, row);
+    }
 
     private void insertRow(int blockIndex, int offset, long[] row, long weight) {
         Block block = blocks.get(blockIndex);
-        if (block.end == block.words.length) { block.words = Arrays.copyOf(block.words, 2 * block.end); }
+        if (block.end == block.words.length) {
+            block.words = Arrays.copyOf(block.words, 2 * block.end);
+        }
         System.arraycopy(block.words, offset, block.words, offset + stride, block.end - offset);
         System.arraycopy(row, 0, block.words, offset, width);
         block.words[offset + width] = weight;
@@ -129,6 +171,8 @@ final class SortedRows {
         block.end -= stride;
         System.arraycopy(block.words, offset + stride, block.words, offset, block.end - offset);
         size--;
-        if (block.end == 0) { blocks.remove(blockIndex); }
+        if (block.end == 0) {
+            blocks.remove(blockIndex);
+        }
     }
 }

@@ -78,10 +78,11 @@ final class TopRows {
     static void ignoreChange(long[] words, long weight) {}
 
     /** Applies one change; {@link #finishChanges} must follow the last of a timestamp. */
-    void addChange(long[] row, long weight, ObjLongConsumer<long[]> listener) { if (bound != null && ordering.compare(row, bound) > 0) {
+    void addChange(long[] row, long weight, ObjLongConsumer<long[]> listener) {
+        if (bound != null && ordering.compare(row, bound) > 0) {
             return;
         }
-        
+
         if (weight < 0) {
             long fromReserve = Math.min(-weight, reserve.getWeight(row));
             reserve.addWeight(row, -fromReserve);
@@ -140,7 +141,4 @@ final class TopRows {
             }
         });
     }
-
-    
-
-    }
+}

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 public final class ChunkBuffer {
     private static final int MIN_CAPACITY = 256;
 
-private final ArrayPool<long[]> arrays;
+    private final ArrayPool<long[]> arrays;
     private final int width;
     private final List<Batch> chunks = new ArrayList<>();
 
@@ -33,10 +33,10 @@ private final ArrayPool<long[]> arrays;
     public void appendRows(Batch rows, int from, int to) {
         for (int start = from; start < to; ) {
             int openRowCount = getRowCount() % Scratch.CHUNK_ROWS;
-int count = Math.min(to - start, Scratch.CHUNK_ROWS - openRowCount);
-Batches.appendRange(rows, start, count, reserveRows(openRowCount, count));
+            int count = Math.min(to - start, Scratch.CHUNK_ROWS - openRowCount);
+            Batches.appendRange(rows, start, count, reserveRows(openRowCount, count));
 
-    start += count;
+            start += count;
         }
     }
 
@@ -45,33 +45,36 @@ Batches.appendRange(rows, start, count, reserveRows(openRowCount, count));
         for (Batch chunk : chunks) {
             consumer.accept(chunk);
             releaseChunk(chunk);
-}
-chunks.clear();
-}
-
-/** Returns the last chunk, with capacity for {@code count} more rows. The first one grows on demand, to stay compact. */
-private Batch reserveRows(int openRowCount, int count) {
-if (openRowCount == 0) {
-chunks.add(takeChunk(chunks.isEmpty() ? count : Scratch.CHUNK_ROWS));
-} else if (chunks.getLast().getWeights().length < openRowCount + count) {
-Batch full = chunks.removeLast();
-chunks.add(takeChunk(openRowCount + count));
-chunks.getLast().appendAll(full);
-releaseChunk(full);
-}
-return chunks.getLast();
-}
-
-private Batch takeChunk(int rowCount) {
-int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
-long[][] columns = new long[width][];
-for (int column = 0; column < width; column++) { columns[column] = arrays.takeArray(capacity); }
-return new Batch(columns, arrays.takeArray(capacity), 0);
-}
-
-private void releaseChunk(Batch chunk) {
-arrays.returnArray(chunk.getWeights(), chunk.getWeights().length);
-for (long[] column : chunk.getColumns()) { arrays.returnArray(column, column.length); }
-}
-
+        }
+        chunks.clear();
     }
+
+    /** Returns the last chunk, with capacity for {@code count} more rows. The first one grows on demand, to stay compact. */
+    private Batch reserveRows(int openRowCount, int count) {
+        if (openRowCount == 0) {
+            chunks.add(takeChunk(chunks.isEmpty() ? count : Scratch.CHUNK_ROWS));
+        } else if (chunks.getLast().getWeights().length < openRowCount + count) {
+            Batch full = chunks.removeLast();
+            chunks.add(takeChunk(openRowCount + count));
+            chunks.getLast().appendAll(full);
+            releaseChunk(full);
+        }
+        return chunks.getLast();
+    }
+
+    private Batch takeChunk(int rowCount) {
+        int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
+        long[][] columns = new long[width][];
+        for (int column = 0; column < width; column++) {
+            columns[column] = arrays.takeArray(capacity);
+        }
+        return new Batch(columns, arrays.takeArray(capacity), 0);
+    }
+
+    private void releaseChunk(Batch chunk) {
+        arrays.returnArray(chunk.getWeights(), chunk.getWeights().length);
+        for (long[] column : chunk.getColumns()) {
+            arrays.returnArray(column, column.length);
+        }
+    }
+}

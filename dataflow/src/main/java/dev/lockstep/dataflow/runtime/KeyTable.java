@@ -31,8 +31,8 @@ public final class KeyTable {
     private int size;
     private int previousSize;
 
-/** Whether that held for the last chunk, so that searching before inserting is probably futile. */
-private boolean areMostKeysNew;
+    /** Whether that held for the last chunk, so that searching before inserting is probably futile. */
+    private boolean areMostKeysNew;
 
     /** @param valueWidth the number of words that the owner stores with each key */
     public KeyTable(int keyWidth, int valueWidth, Scratch scratch) {
@@ -66,16 +66,22 @@ private boolean areMostKeysNew;
         int[] hashes = hashKeys(rows.getColumns(), count);
         int[] absentRows = scratch.allocateIndexes();
         prefetchSlots(hashes, count, numbers);
-int absentCount = count;
-if (size == 0 || areMostKeysNew) { Scratch.listAllRows(absentRows, count); } else { absentCount = findHashes(hashes, count, numbers, absentRows); }
-int oldSize = size;
-for (int from = 0; from < absentCount; ) {
-if (size == getCapacity()) { grow(); }
-from = insertHashes(rows, hashes, absentRows, from, absentCount, numbers);
-}
-areMostKeysNew = size - oldSize > count - count / 8;
+        int absentCount = count;
+        if (size == 0 || areMostKeysNew) {
+            Scratch.listAllRows(absentRows, count);
+        } else {
+            absentCount = findHashes(hashes, count, numbers, absentRows);
+        }
+        int oldSize = size;
+        for (int from = 0; from < absentCount; ) {
+            if (size == getCapacity()) {
+                grow();
+            }
+            from = insertHashes(rows, hashes, absentRows, from, absentCount, numbers);
+        }
+        areMostKeysNew = size - oldSize > count - count / 8;
 
-    if (size - oldSize < count && !hasKeys(rows, numbers)) {
+        if (size - oldSize < count && !hasKeys(rows, numbers)) {
             resolveCollisions(rows, hashes, numbers);
         }
         scratch.release(mark);
@@ -103,22 +109,23 @@ areMostKeysNew = size - oldSize > count - count / 8;
     }
 
     private void prefetchSlots(int[] hashes, int count, int[] homeSlots) {
-if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) {
-int shift = Integer.numberOfLeadingZeros(slots.length - 1);
-for (int row = 0; row < count; row++) { homeSlots[row] = hashes[row] >>> shift; }
-scratch.getPrefetcher().prefetchElements(slots, homeSlots, count);
-}
-}
+        if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) {
+            int shift = Integer.numberOfLeadingZeros(slots.length - 1);
+            for (int row = 0; row < count; row++) {
+                homeSlots[row] = hashes[row] >>> shift;
+            }
+            scratch.getPrefetcher().prefetchElements(slots, homeSlots, count);
+        }
+    }
 
-/** Numbers the rows whose hash is in its first two slots, lists the others, and returns their count. */
+    /** Numbers the rows whose hash is in its first two slots, lists the others, and returns their count. */
     private int findHashes(int[] hashes, int count, int[] numbers, int[] absentRows) {
         int[] table = slots;
         int mask = table.length - 1;
         int shift = Integer.numberOfLeadingZeros(mask);
         int bits = numberBits;
-        
 
-    // Subtracting the base leaves a matching slot's key number, and more than any number of another slot, unsigned.
+        // Subtracting the base leaves a matching slot's key number, and more than any number of another slot, unsigned.
         for (int row = 0; row < count; row++) {
             int base = (hashes[row] << bits) + 1 + Integer.MIN_VALUE;
             int slot = hashes[row] >>> shift;
@@ -134,7 +141,7 @@ scratch.getPrefetcher().prefetchElements(slots, homeSlots, count);
     }
 
     /** Numbers {@code absentRows[from..to)} by hash alone and appends the new keys, until the table is full; returns the next index. */
-private int insertHashes(Batch rows, int[] hashes, int[] absentRows, int from, int to, int[] numbers) {
+    private int insertHashes(Batch rows, int[] hashes, int[] absentRows, int from, int to, int[] numbers) {
         int[] table = slots;
         int mask = table.length - 1;
         int shift = Integer.numberOfLeadingZeros(mask);
@@ -142,8 +149,9 @@ private int insertHashes(Batch rows, int[] hashes, int[] absentRows, int from, i
         int oldSize = size;
         int newSize = size;
         int capacity = getCapacity();
-int index = from;
-for (; index < to && newSize < capacity; index++) { int row = absentRows[index];
+        int index = from;
+        for (; index < to && newSize < capacity; index++) {
+            int row = absentRows[index];
             int tag = hashes[row] << bits;
             int slot = hashes[row] >>> shift;
             int content = table[slot & mask];
@@ -158,7 +166,7 @@ for (; index < to && newSize < capacity; index++) { int row = absentRows[index];
             numbers[row] = content - tag - 1;
         }
         appendKeys(rows, absentRows, from, newSize - oldSize);
-return index;
+        return index;
     }
 
     private void appendKeys(Batch rows, int[] newRows, int from, int count) {

@@ -1,7 +1,7 @@
 package dev.lockstep.dataflow.runtime;
 
-import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.state.memory.Prefetcher;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -12,19 +12,19 @@ import java.util.function.Consumer;
  */
 public final class Scratch {
     /**
- * The most rows that an operator receives in one call; journal/operator-execution.md compares sizes. The property is for
- * tests, because all nodes must agree on it.
- */
-public static final int CHUNK_ROWS = Integer.getInteger("lockstep.chunkRows", 2048);
+     * The most rows that an operator receives in one call; journal/operator-execution.md compares sizes. The property is for
+     * tests, because all nodes must agree on it.
+     */
+    public static final int CHUNK_ROWS = Integer.getInteger("lockstep.chunkRows", 1024);
 
     private static final int MAX_RETAINED_BYTES = 1 << 20;
-private static final int[] ALL_ROWS = Batches.listRange(0, CHUNK_ROWS);
+    private static final int[] ALL_ROWS = Batches.listRange(0, CHUNK_ROWS);
 
     private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private final Prefetcher prefetcher = new Prefetcher();
     private ByteWriter writer = new ByteWriter();
-private long[][] columns = new long[0][];
+    private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
     private int columnCount;
     private int indexCount;
@@ -73,13 +73,15 @@ private long[][] columns = new long[0][];
     }
 
     /** Returns a cleared buffer that is valid until the next call. All operators share it, so it stays cached. */
-public ByteWriter getEmptyWriter() {
-if (writer.getArray().length > MAX_RETAINED_BYTES) { writer = new ByteWriter(); }
-writer.clear();
-return writer;
-}
+    public ByteWriter getEmptyWriter() {
+        if (writer.getArray().length > MAX_RETAINED_BYTES) {
+            writer = new ByteWriter();
+        }
+        writer.clear();
+        return writer;
+    }
 
-Prefetcher getPrefetcher() {
+    Prefetcher getPrefetcher() {
         return prefetcher;
     }
 

@@ -19,7 +19,7 @@ public abstract class StreamOperator {
     protected final Scratch scratch;
     private final List<Edge> consumers = new ArrayList<>();
     private final OperatorTimer timer;
-private final Runnable memoryCheck;
+    private final Runnable memoryCheck;
     private boolean hasFailed;
     private long inputRowCount;
     private long selfNanos;
@@ -30,7 +30,7 @@ private final Runnable memoryCheck;
     protected StreamOperator(OperatorContext context) {
         this.context = context;
         this.timer = context.getShard().timer();
-this.memoryCheck = context.getShard().memoryCheck();
+        this.memoryCheck = context.getShard().memoryCheck();
         this.pool = context.getShard().getPool();
         this.scratch = context.getShard().scratch();
     }

@@ -1,16 +1,16 @@
 package dev.lockstep.dataflow.sink;
 
+import com.google.common.primitives.Bytes;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ValuePool;
-import java.util.List;
+import dev.lockstep.dataflow.output.DeltaChecksum;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.dataflow.output.DeltaChecksum;
-import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Scratch;
 import java.util.ArrayList;
 import java.util.Comparator;
-import com.google.common.primitives.Bytes;
+import java.util.List;
 
 /** Collects the deltas of a sink's views for the current timestamp, encoding each chunk while it is still cached. */
 final class DeltaWriter {
@@ -44,7 +44,9 @@ final class DeltaWriter {
         for (int route = 0, from = 0; route < ends.length; from = ends[route++]) {
             if (from < ends[route]) {
                 long checksum = 0;
-                for (int index = from; index < ends[route]; index++) { checksum += rowChecksums[sortedRows[index]]; }
+                for (int index = from; index < ends[route]; index++) {
+                    checksum += rowChecksums[sortedRows[index]];
+                }
                 ByteWriter writer = scratch.getEmptyWriter();
                 codec.encode(rows, sortedRows, from, ends[route], pool, writer);
                 blocks.add(new Block(route, ends[route] - from, checksum, writer.toByteArray()));
@@ -56,7 +58,10 @@ final class DeltaWriter {
     void takeDeltas(List<ViewDelta> deltas) {
         blocks.sort(Comparator.comparingInt(Block::route));
         for (int from = 0, to = 0; from < blocks.size(); from = to) {
-            while (to < blocks.size() && blocks.get(to).route() == blocks.get(from).route()) { to++; }
+            while (to < blocks.size()
+                    && blocks.get(to).route() == blocks.get(from).route()) {
+                to++;
+            }
             deltas.add(joinBlocks(from, to));
         }
         blocks.clear();
@@ -72,6 +77,10 @@ final class DeltaWriter {
             checksum += block.checksum();
             parts[index - from] = block.bytes();
         }
-        return new ViewDelta(viewIds[blocks.get(from).route()], rowCount, checksum, parts.length == 1 ? parts[0] : Bytes.concat(parts));
+        return new ViewDelta(
+                viewIds[blocks.get(from).route()],
+                rowCount,
+                checksum,
+                parts.length == 1 ? parts[0] : Bytes.concat(parts));
     }
 }

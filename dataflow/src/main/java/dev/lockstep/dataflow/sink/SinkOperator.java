@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.operator.AggregateOperator;
-import dev.lockstep.dataflow.output.DeltaChecksum;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ShardReader;
@@ -38,7 +37,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     private final ViewMapper mapper;
 
     private final int routeCount;
-private final DeltaWriter writer;
+    private final DeltaWriter writer;
     private final List<ViewRows> storedViews = new ArrayList<>();
     private final int[] viewColumns;
     private final int[] storedColumns;
@@ -46,7 +45,6 @@ private final DeltaWriter writer;
     private final @Nullable RowAccumulator pendingRows;
 
     private boolean isPublishing;
-    
 
     /** @param storesRows whether the views are read later, which the result of an ad hoc query is not */
     public SinkOperator(OperatorContext context, Operator.Sink sink, DeltaCodec codec, boolean storesRows) {
@@ -54,9 +52,9 @@ private final DeltaWriter writer;
         this.sink = sink;
 
         routeCount = sink.routes().size();
-writer = new DeltaWriter(Ints.toArray(getViewIds()), codec, pool, scratch);
+        writer = new DeltaWriter(Ints.toArray(getViewIds()), codec, pool, scratch);
 
-    List<Expression> columns = new ArrayList<>(sink.expressions());
+        List<Expression> columns = new ArrayList<>(sink.expressions());
         if (storesRows && !sink.readsInputState()) {
             Distribution distribution = addDistributionColumns(context.getInput(0), columns);
             StreamShape shape = new StreamShape(
@@ -125,7 +123,7 @@ writer = new DeltaWriter(Ints.toArray(getViewIds()), codec, pool, scratch);
     /** Appends the timestamp's nonempty deltas. */
     public void takeDeltas(List<ViewDelta> deltas) {
         writer.takeDeltas(hasFailed() ? new ArrayList<>() : deltas);
-}
+    }
 
     private ViewSource createEmptySource() {
         RowTable table = context.getShard()
@@ -193,15 +191,17 @@ writer = new DeltaWriter(Ints.toArray(getViewIds()), codec, pool, scratch);
         int[] ends = new int[routeCount];
         int[] sortedRows = sortByRoute(routedRows, ends);
         for (int route = 0, from = 0; route < storedViews.size(); from = ends[route++]) {
-if (from < ends[route]) {
-long mark = scratch.getMark();
-Batch storedRows = Batches.projectColumns(routedRows, storedColumns);
-storedViews.get(route).addRows(scratch.gatherRows(storedRows, sortedRows, from, ends[route] - from));
-scratch.release(mark);
-}
-}
-if (isPublishing) { writer.addRows(Batches.projectColumns(routedRows, viewColumns), sortedRows, ends); }
-}
+            if (from < ends[route]) {
+                long mark = scratch.getMark();
+                Batch storedRows = Batches.projectColumns(routedRows, storedColumns);
+                storedViews.get(route).addRows(scratch.gatherRows(storedRows, sortedRows, from, ends[route] - from));
+                scratch.release(mark);
+            }
+        }
+        if (isPublishing) {
+            writer.addRows(Batches.projectColumns(routedRows, viewColumns), sortedRows, ends);
+        }
+    }
 
     /** Returns the row indexes ordered by route, and sets {@code ends} to the end of each route's. */
     private int[] sortByRoute(Batch routedRows, int[] ends) {

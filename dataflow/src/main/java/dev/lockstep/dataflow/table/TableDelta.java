@@ -1,8 +1,8 @@
 package dev.lockstep.dataflow.table;
 
-import dev.lockstep.dataflow.runtime.Scratch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.Scratch;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;

@@ -1,20 +1,21 @@
 package dev.lockstep.dataflow.runtime;
 
-import dev.lockstep.core.ValuePool;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.lockstep.expression.value.Measures;
-import dev.lockstep.core.DataType;
-import java.util.stream.IntStream;
-import dev.lockstep.core.IntegerWords;
-import java.util.Random;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.Map;
-import dev.lockstep.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.IntegerWords;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.value.Measures;
 import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,7 +61,8 @@ class RowAccumulatorTest {
         Batch sums = drainRows(accumulator, 2);
 
         long sum = Measures.finishSum(sums.getWord(1, 0), DataType.numericWithScale(0), pool);
-        assertThat(IntegerWords.toBigInteger(sum, pool)).isEqualTo(BigInteger.valueOf(measure).multiply(BigInteger.valueOf(40)));
+        assertThat(IntegerWords.toBigInteger(sum, pool))
+                .isEqualTo(BigInteger.valueOf(measure).multiply(BigInteger.valueOf(40)));
         assertThat(sums.getWord(1, 1)).isEqualTo(40);
     }
 
@@ -69,7 +71,8 @@ class RowAccumulatorTest {
         Batch rows = new Batch(1);
         IntStream.range(0, 9).forEach(_ -> rows.appendRow(new long[] {7}, 1L << 60));
 
-        assertThatThrownBy(() -> new RowAccumulator(1, 0, pool, scratch).addRows(rows)).isInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(() -> new RowAccumulator(1, 0, pool, scratch).addRows(rows))
+                .isInstanceOf(ArithmeticException.class);
     }
 
     @Test
@@ -96,7 +99,8 @@ class RowAccumulatorTest {
 
     private static Map<List<Long>, Long> drainWeights(RowAccumulator accumulator) {
         Batch rows = drainRows(accumulator, 2);
-        return IntStream.range(0, rows.getRowCount()).boxed()
+        return IntStream.range(0, rows.getRowCount())
+                .boxed()
                 .collect(Collectors.toMap(row -> List.of(rows.getWord(0, row), rows.getWord(1, row)), rows::getWeight));
     }
 

@@ -1,11 +1,11 @@
 package dev.lockstep.state.index;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A unique index on the first {@code width} words of the rows of a {@link RowStorage}.
@@ -29,7 +29,7 @@ public final class KeyIndex {
     private final long[] keyBuffer;
     private final IntPredicate matchesProbeKey = this::hasProbeKey;
     private long[] probeKey;
-private @Nullable SmallKeyCache smallKeys;
+    private @Nullable SmallKeyCache smallKeys;
 
     /**
      * @param seed differs between tables, because copying one table into another in hash order would otherwise build
@@ -48,9 +48,11 @@ private @Nullable SmallKeyCache smallKeys;
     }
 
     /** Turns the {@link SmallKeyCache} on. Entries must then be added and removed through this class, not its slots. */
-public void cacheSmallKeys() { smallKeys = width == 1 ? new SmallKeyCache() : null; }
+    public void cacheSmallKeys() {
+        smallKeys = width == 1 ? new SmallKeyCache() : null;
+    }
 
-public HashIndex getSlots() {
+    public HashIndex getSlots() {
         return slots;
     }
 
@@ -76,27 +78,33 @@ public HashIndex getSlots() {
     public int insertIfAbsent(int hash, long[] key, int newRow) {
         probeKey = key;
         int row = slots.insertIfAbsent(hash, newRow, matchesProbeKey);
-if (smallKeys != null && row < 0) { smallKeys.invalidate(key[0]); }
-return row;
-}
+        if (smallKeys != null && row < 0) {
+            smallKeys.invalidate(key[0]);
+        }
+        return row;
+    }
 
-/** Indexes the first {@code count} of {@code rows}, whose keys must be distinct and absent. */
-public void insertAll(int[] hashes, int[] rows, int count) {
-slots.insertAll(hashes, rows, count);
-if (smallKeys != null) { smallKeys.clear(); }
-}
+    /** Indexes the first {@code count} of {@code rows}, whose keys must be distinct and absent. */
+    public void insertAll(int[] hashes, int[] rows, int count) {
+        slots.insertAll(hashes, rows, count);
+        if (smallKeys != null) {
+            smallKeys.clear();
+        }
+    }
 
-public void remove(int hash, int row) {
-slots.remove(hash, row);
-if (smallKeys != null) { smallKeys.invalidate(loadKey(row)[0]); }
-}
+    public void remove(int hash, int row) {
+        slots.remove(hash, row);
+        if (smallKeys != null) {
+            smallKeys.invalidate(loadKey(row)[0]);
+        }
+    }
 
-/** Returns the hashes of a block of keys, in the shared buffer, after loading their slots into the cache. */
-public int[] prefetchSlots(long[][] keyColumns, int from, int to) {
-int[] hashes = hashBlock(keyColumns, from, to);
-slots.prefetchSlots(hashes, to - from, buffers);
-return hashes;
-}
+    /** Returns the hashes of a block of keys, in the shared buffer, after loading their slots into the cache. */
+    public int[] prefetchSlots(long[][] keyColumns, int from, int to) {
+        int[] hashes = hashBlock(keyColumns, from, to);
+        slots.prefetchSlots(hashes, to - from, buffers);
+        return hashes;
+    }
 
     /**
      * Sets {@code rows[from..to)} to a row with each hash, or -1, loads those rows into the cache, and leaves their
@@ -104,11 +112,11 @@ return hashes;
      */
     public void findCandidates(int[] hashes, int[] rows, int from, int to) {
         slots.findFirstAll(hashes, rows, from, to, buffers);
-prefetchRows(rows, from, to);
-}
+        prefetchRows(rows, from, to);
+    }
 
-private void prefetchRows(int[] rows, int from, int to) {
-storage.cacheRows(rows, from, to, buffers);
+    private void prefetchRows(int[] rows, int from, int to) {
+        storage.cacheRows(rows, from, to, buffers);
         storage.prefetchRows(rows, from, to, buffers);
     }
 
@@ -161,24 +169,29 @@ storage.cacheRows(rows, from, to, buffers);
     /**
      * Sets {@code rows[from..to)} to the rows of the keys, or -1, and returns the number of absent keys. The shared buffer
      * then holds the rows' addresses, some valid one for an absent key, and if any key is absent the keys' hashes.
- */
-public int findBlock(long[][] keyColumns, int from, int to, int[] rows) {
-if (smallKeys != null && smallKeys.tryFindAll(keyColumns[0], from, to, rows)) {
-int absentCount = countAbsent(rows, from, to);
-if (absentCount > 0) { hashBlock(keyColumns, from, to); }
-prefetchRows(rows, from, to);
-return absentCount;
-}
-int[] hashes = hashBlock(keyColumns, from, to);
-findCandidates(hashes, rows, from, to);
+     */
+    public int findBlock(long[][] keyColumns, int from, int to, int[] rows) {
+        if (smallKeys != null && smallKeys.tryFindAll(keyColumns[0], from, to, rows)) {
+            int absentCount = countAbsent(rows, from, to);
+            if (absentCount > 0) {
+                hashBlock(keyColumns, from, to);
+            }
+            prefetchRows(rows, from, to);
+            return absentCount;
+        }
+        int[] hashes = hashBlock(keyColumns, from, to);
+        findCandidates(hashes, rows, from, to);
 
-    for (int column = 0; column < width; column++) {
+        for (int column = 0; column < width; column++) {
             verifyCandidates(keyColumns, column, from, to, hashes, rows);
         }
-        if (smallKeys != null) { smallKeys.putAll(keyColumns[0], from, to, rows); }
-return countAbsent(rows, from, to); }
+        if (smallKeys != null) {
+            smallKeys.putAll(keyColumns[0], from, to, rows);
+        }
+        return countAbsent(rows, from, to);
+    }
 
-private static int countAbsent(int[] rows, int from, int to) {
+    private static int countAbsent(int[] rows, int from, int to) {
         int absentCount = 0;
         for (int index = from; index < to; index++) {
             absentCount += rows[index] >>> (Integer.SIZE - 1);
