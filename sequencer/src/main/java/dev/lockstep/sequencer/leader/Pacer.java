@@ -23,9 +23,7 @@ final class Pacer {
     private static final long TIMESTAMP_BYTES_PER_NODE = 256 << 10;
     private static final long MIN_TIMESTAMP_LIMIT_BYTES = 4 << 20;
     private static final long MAX_TIMESTAMP_LIMIT_BYTES = 64 << 20;
-    private static final long MIN_IDLE_INTERVAL_MILLIS = 100;
-    private static final long MAX_IDLE_INTERVAL_MILLIS = 400;
-    private static final int IDLE_INTERVAL_FACTOR = 3;
+    private static final long IDLE_INTERVAL_MILLIS = 100;
     private static final long STALL_MILLIS = 1_000;
     private static final long STALLED_DELAY_MILLIS = 200;
     private static final long MIN_CATCH_UP_STEP_MILLIS = 2_000;
@@ -120,9 +118,8 @@ final class Pacer {
                 ? Math.max(
                         SLACK_INTERVAL_FACTOR * intervalMillis, stepMillis + Math.min(stepMillis / 2, MAX_SLACK_MILLIS))
                 : intervalMillis;
-        long idleMillis =
-                Math.clamp(IDLE_INTERVAL_FACTOR * stepMillis, MIN_IDLE_INTERVAL_MILLIS, MAX_IDLE_INTERVAL_MILLIS);
-        long dueMillis = lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : idleMillis);
+        long dueMillis =
+                lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
         if (backlogBytesByTimestamp.isEmpty()) {
             return dueMillis;
         }
