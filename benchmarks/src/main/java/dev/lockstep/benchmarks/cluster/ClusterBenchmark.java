@@ -66,7 +66,9 @@ public final class ClusterBenchmark {
         Thread.sleep(options.warmUp().multipliedBy(2).dividedBy(3));
 
         long startNanos = clock.getNanos();
+        pool.takeMaxGapNanos();
         measure(traffic, pool, startNanos);
+        figures.put("max_subscriber_gap_ms", toMillis(pool.takeMaxGapNanos() / 1000));
         long endNanos = startNanos + options.duration().toNanos();
         lookups.stop();
         traffic.stop();

@@ -14,6 +14,8 @@ final class Subscriber {
     private final Failures failures;
     private @Nullable Subscription subscription;
     private int connectionNumber;
+    private long lastEventNanos;
+    private long maxGapNanos;
     private volatile long cursor;
 
     /** {@code handler} runs under this object's lock, and never after {@link #disconnect}. */
@@ -28,7 +30,15 @@ final class Subscriber {
         return cursor;
     }
 
+    /** Returns the longest time between two events of one {@link #connect} since the last call. */
+    synchronized long takeMaxGapNanos() {
+        long gapNanos = maxGapNanos;
+        maxGapNanos = 0;
+        return gapNanos;
+    }
+
     synchronized void connect(LockstepClient client) {
+        lastEventNanos = 0;
         int number = ++connectionNumber;
         subscription = client.subscribe(
                 cursor == 0 ? request : request.withCursor(cursor), event -> handleEvent(number, event));
@@ -58,6 +68,9 @@ final class Subscriber {
         if (!event.getErrors().isEmpty()) {
             failures.addFailure("views are in error at timestamp=%d: %s", event.getTimestamp(), event.getErrors());
         }
+        long nowNanos = System.nanoTime();
+        maxGapNanos = Math.max(maxGapNanos, lastEventNanos == 0 ? 0 : nowNanos - lastEventNanos);
+        lastEventNanos = nowNanos;
         handler.accept(event);
         cursor = event.getTimestamp();
     }

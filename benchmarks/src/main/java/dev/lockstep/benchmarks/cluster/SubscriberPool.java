@@ -68,6 +68,11 @@ final class SubscriberPool {
         return probe.getCursor();
     }
 
+    /** Returns the longest time between two events of any subscriber since the last call. */
+    long takeMaxGapNanos() {
+        return subscribers.stream().mapToLong(Subscriber::takeMaxGapNanos).max().orElseThrow();
+    }
+
     /** Connects every subscriber, and returns the nanoseconds until all were live. */
     long connectAll() {
         return connectSubscribers(subscribers);
