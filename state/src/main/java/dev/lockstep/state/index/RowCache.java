@@ -61,11 +61,8 @@ final class RowCache {
         return frame < 0 ? homeAddress : segment.getFrameAddress(frame);
     }
 
-    /** Moves a row to a frame, unless it has one or the cache is full. */
-    void admitRow(int row) {
-        if (!allocator.hasCacheRoom()) {
-            return;
-        }
+    /** Gives a row a frame, unless it has one, and fills it from {@code sourceAddress}. */
+    void admitRow(int row, long sourceAddress) {
         Segment segment = openSegment(row >>> SEGMENT_SHIFT);
         int frame = segment.frameByRow.size();
         if (segment.frameByRow.putIfAbsent(row, frame) >= 0) {
@@ -74,7 +71,7 @@ final class RowCache {
         if (frame >>> blockShift == segment.blocks.size()) {
             segment.blocks.add(allocator.allocateCacheBlock(rowBytes << blockShift));
         }
-        Memory.copy(homeAddresses.applyAsLong(row), segment.getFrameAddress(frame), rowBytes);
+        Memory.copy(sourceAddress, segment.getFrameAddress(frame), rowBytes);
     }
 
     /** Frees the frames without writing them back. */

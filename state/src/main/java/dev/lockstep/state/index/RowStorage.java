@@ -137,16 +137,17 @@ public final class RowStorage {
     /** Counts a block of rows that were looked up by key, and moves the spilled ones to the {@link RowCache}. */
     public void cacheRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         regionSet.recordAccesses(to - from);
-        if (!regionSet.hasSpilled()) {
+        if (!regionSet.hasSpilled() || !allocator.hasCacheRoom()) {
             return;
         }
         if (cache == null) {
             cache = new RowCache(allocator, regionSet, this::getHomeAddress, rowBytes);
         }
         RowCache rowCache = cache;
-        int count = startReads(rows, from, to, buffers);
+        int count = selectMissingRows(rows, from, to, buffers);
+        regionSet.fetchRanges(buffers.addresses, buffers.fileOffsets, count, rowBytes);
         for (int index = 0; index < count; index++) {
-            rowCache.admitRow(buffers.selection[index]);
+            rowCache.admitRow(buffers.selection[index], buffers.addresses[index]);
         }
     }
 
@@ -162,8 +163,8 @@ public final class RowStorage {
      * buffers. A negative id gets some valid address.
      */
     public void prefetchRows(int[] rows, int from, int to, ProbeBuffers buffers) {
-        if (regionSet.hasSpilled() && startReads(rows, from, to, buffers) > 0) {
-            readAheadIfScanning(rows[from], rows[to - 1], to - from);
+        if (regionSet.hasSpilled()) {
+            startReads(rows, from, to, buffers);
         }
         long[] addresses = buffers.addresses;
         for (int index = from; index < to; index++) {
@@ -192,19 +193,28 @@ public final class RowStorage {
         return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
     }
 
-    /** Starts reading the rows that are spilled and not cached, lists them in the buffers' selection and returns their count. */
-    private int startReads(int[] rows, int from, int to, ProbeBuffers buffers) {
+    /** Lists the ids, addresses and file offsets of the spilled rows that are not cached in the buffers, and counts them. */
+    private int selectMissingRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         int count = 0;
         for (int index = from; index < to; index++) {
             int row = Math.max(0, rows[index]);
             long address = getHomeAddress(row);
-            if (regions.get(row >>> REGION_SHIFT).isSpilled(address) && getAddress(row) == address) {
+            Region region = regions.get(row >>> REGION_SHIFT);
+            if (region.isSpilled(address) && getAddress(row) == address) {
                 buffers.selection[count] = row;
+                buffers.fileOffsets[count] = region.findFileOffset(address, rowBytes);
                 buffers.addresses[count++] = address;
             }
         }
-        regionSet.startReads(buffers.addresses, count, rowBytes);
         return count;
+    }
+
+    private void startReads(int[] rows, int from, int to, ProbeBuffers buffers) {
+        int count = selectMissingRows(rows, from, to, buffers);
+        if (count > 0) {
+            regionSet.startReads(buffers.addresses, count, rowBytes);
+            readAheadIfScanning(rows[from], rows[to - 1], to - from);
+        }
     }
 
     /** Starts reading the next window of rows if a block's ids are dense and ascending. */

@@ -28,6 +28,7 @@ final class Libc {
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int O_RDWR = 2;
+    private static final int O_DIRECT_ON_AMD64 = 0x4000;
 
     private static final MethodHandle ALIGNED_ALLOC =
             link("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -52,31 +53,33 @@ final class Libc {
                 Linker.Option.firstVariadicArg(4));
     }
 
+    /** Linked on first use, because only Linux's system calls are used. */
+    private static final class Kernel {
+        static final MethodHandle SYSCALL = link(
+                "syscall",
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
+    }
+
     /** Linux's process_madvise, which old kernels lack and some allow only with privileges. */
     private static final class VectoredAdvice {
         private static final long SYS_PIDFD_OPEN = 434;
         private static final long SYS_PROCESS_MADVISE = 440;
-        private static final MethodHandle SYSCALL = link(
-                "syscall",
-                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                Linker.Option.firstVariadicArg(1));
-        private static final long PROCESS_DESCRIPTOR = call(() -> (long)
-                SYSCALL.invokeExact(SYS_PIDFD_OPEN, ProcessHandle.current().pid(), 0L, 0L, 0L, 0L));
+        private static final long PROCESS_DESCRIPTOR =
+                callKernel(SYS_PIDFD_OPEN, ProcessHandle.current().pid(), 0, 0, 0);
 
         static boolean tryStartReads(long[] ranges, int rangeCount) {
             try (Arena arena = Arena.ofConfined()) {
                 long vectors = arena.allocate(JAVA_LONG, 2L * rangeCount).address();
                 Memory.putWords(vectors, ranges, 0, 2 * rangeCount);
-                return call(() -> (long) SYSCALL.invokeExact(
-                                SYS_PROCESS_MADVISE,
-                                PROCESS_DESCRIPTOR,
-                                vectors,
-                                (long) rangeCount,
-                                (long) MADV_WILLNEED,
-                                0L))
-                        >= 0;
+                return callKernel(SYS_PROCESS_MADVISE, PROCESS_DESCRIPTOR, vectors, rangeCount, MADV_WILLNEED) >= 0;
             }
         }
+    }
+
+    /** Makes a Linux system call whose fifth argument, if it has one, is 0; returns -1 on failure. */
+    static long callKernel(long number, long first, long second, long third, long fourth) {
+        return call(() -> (long) Kernel.SYSCALL.invokeExact(number, first, second, third, fourth, 0L));
     }
 
     private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
@@ -171,8 +174,17 @@ final class Libc {
 
     /** Opens an existing file for reading and writing; returns a negative number on failure. */
     static int openFile(Path path) {
+        return openFile(path, O_RDWR);
+    }
+
+    /** Opens a file for a {@link DirectReader}; returns a negative number if the platform or file system has no support. */
+    static int openFileForDirectReads(Path path) {
+        return DirectReader.IS_SUPPORTED ? openFile(path, O_DIRECT_ON_AMD64) : -1;
+    }
+
+    private static int openFile(Path path, int flags) {
         try (Arena arena = Arena.ofConfined()) {
-            return (int) call(() -> (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDWR));
+            return (int) call(() -> (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), flags));
         }
     }
 

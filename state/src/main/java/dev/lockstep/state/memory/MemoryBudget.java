@@ -131,6 +131,16 @@ public final class MemoryBudget implements AutoCloseable {
         }
     }
 
+    /** Returns whether so much has spilled that a page cache of the budget's size would mostly miss. */
+    boolean prefersDirectReads() {
+        return spilledBytes.get() / 2 > limitBytes;
+    }
+
+    @Nullable
+    DirectReader tryCreateReader() {
+        return Objects.requireNonNull(spillFile).tryCreateReader();
+    }
+
     /** Reverses {@link #trySpillPage} after the page is unmapped. */
     void freeSpilledPage(long fileOffset) {
         Objects.requireNonNull(spillFile).freeExtent(fileOffset);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of one shard's pages are in memory when the budget is short: those of the {@link RegionSet}s with the most
@@ -26,6 +27,8 @@ final class Placement {
     private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
     private final ReadBatch readBatch = new ReadBatch();
     private long prefaultCount;
+    private boolean hasTriedReader;
+    private @Nullable DirectReader reader;
 
     Placement(MemoryBudget budget) {
         this.budget = budget;
@@ -42,6 +45,19 @@ final class Placement {
     /** Shards that restore side by side number their pages alike, so each gets its first pages first. */
     void submitPrefault(Runnable action) {
         Prefaulter.submit(++prefaultCount, action);
+    }
+
+    /** Returns the reader for rows that miss the cache, or null if they are read through the page cache. */
+    @Nullable
+    DirectReader findDirectReader() {
+        if (!budget.prefersDirectReads()) {
+            return null;
+        }
+        if (!hasTriedReader) {
+            hasTriedReader = true;
+            reader = budget.tryCreateReader();
+        }
+        return reader;
     }
 
     void addSet(RegionSet set) {
@@ -92,6 +108,10 @@ final class Placement {
     void freeAll() {
         List.copyOf(sets).forEach(RegionSet::freeRegions);
         cacheEvictions.clear();
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
     }
 
     private Optional<RegionSet> findLoadCandidate() {

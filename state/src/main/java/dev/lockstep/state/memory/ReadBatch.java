@@ -1,8 +1,8 @@
 package dev.lockstep.state.memory;
 
 /**
- * Starts reading the file-backed pages of many address ranges, without waiting for the disk. One system call for all of
- * them takes 4 microseconds a page, and one call each 12; see journal/state-beyond-memory.md.
+ * Starts reading the file-backed pages of many address ranges, without waiting for the disk. Neighboring ranges become
+ * one request, and all of them take one system call.
  */
 final class ReadBatch {
     private static final int MAX_RANGE_COUNT = 256;

@@ -58,7 +58,16 @@ public final class Region {
 
     /** Returns whether a committed byte is in the spill file. */
     public boolean isSpilled(long byteAddress) {
-        return fileOffsets.getLong((int) ((byteAddress - address) / Libc.HUGE_PAGE_BYTES)) != RESIDENT;
+        return findFileOffset(byteAddress, 1) >= 0;
+    }
+
+    /** Returns the offset of a committed range in the spill file, or -1 if it is resident or in two huge pages. */
+    public long findFileOffset(long startAddress, long sizeBytes) {
+        long pageOffset = fileOffsets.getLong((int) ((startAddress - address) / Libc.HUGE_PAGE_BYTES));
+        long offsetInPage = startAddress % Libc.HUGE_PAGE_BYTES;
+        return pageOffset == RESIDENT || offsetInPage + sizeBytes > Libc.HUGE_PAGE_BYTES
+                ? -1
+                : pageOffset + offsetInPage;
     }
 
     boolean hasResidentPage() {

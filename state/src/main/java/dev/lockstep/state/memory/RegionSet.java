@@ -54,6 +54,21 @@ public final class RegionSet {
         }
     }
 
+    /**
+     * Like {@link #startReads} for ranges that the caller copies at once. It may replace an address by that of a copy, which
+     * is valid until the next call.
+     *
+     * @param fileOffsets those of {@link Region#findFileOffset}
+     */
+    public void fetchRanges(long[] addresses, long[] fileOffsets, int count, long sizeBytes) {
+        DirectReader reader = sizeBytes <= DirectReader.MAX_RANGE_BYTES ? placement.findDirectReader() : null;
+        if (reader == null) {
+            startReads(addresses, count, sizeBytes);
+        } else if (count > 0 && readAhead.shouldReadAhead(addresses, count)) {
+            reader.readRanges(fileOffsets, addresses, count, sizeBytes);
+        }
+    }
+
     /** Starts reading a range, because spilled pages have no read-ahead. */
     public void startRead(long address, long sizeBytes) {
         if (hasSpilled()) {

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unlinked temporary file, divided into extents of one huge page, that backs the memory beyond a budget. It holds
@@ -19,6 +20,7 @@ final class SpillFile implements AutoCloseable {
 
     private final FileChannel channel;
     private final int fileDescriptor;
+    private final int directFileDescriptor;
     private final LongArrayList freeOffsets = new LongArrayList();
     private long sizeBytes;
 
@@ -27,6 +29,7 @@ final class SpillFile implements AutoCloseable {
             Path path = Files.createTempFile(Files.createDirectories(directory), "state-", ".spill");
             channel = FileChannel.open(path, StandardOpenOption.WRITE);
             fileDescriptor = Libc.openFile(path);
+            directFileDescriptor = Libc.openFileForDirectReads(path);
             Files.delete(path);
             if (fileDescriptor < 0) {
                 throw new IOException("open failed for path=" + path);
@@ -42,6 +45,11 @@ final class SpillFile implements AutoCloseable {
         writeExtent(offset, address, hasContent);
         Libc.mapFile(address, Libc.HUGE_PAGE_BYTES, fileDescriptor, offset);
         return offset;
+    }
+
+    @Nullable
+    DirectReader tryCreateReader() {
+        return DirectReader.tryCreate(directFileDescriptor);
     }
 
     synchronized void freeExtent(long offset) {
@@ -75,6 +83,7 @@ final class SpillFile implements AutoCloseable {
     @Override
     public void close() {
         Libc.closeFile(fileDescriptor);
+        Libc.closeFile(directFileDescriptor);
         try {
             channel.close();
         } catch (IOException cause) {

@@ -1,0 +1,116 @@
+package dev.lockstep.state.memory;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads many short ranges of the spill file at once, past the page cache, with Linux's asynchronous I/O. Filling and
+ * reclaiming page cache for rows that are read once takes several times as long; see journal/state-beyond-memory.md. The
+ * kernel writes a range's dirty pages first, so a read sees what was stored through the mapping.
+ */
+final class DirectReader implements AutoCloseable {
+    static final boolean IS_SUPPORTED = Libc.IS_LINUX && "amd64".equals(System.getProperty("os.arch"));
+    static final int MAX_RANGE_BYTES = Libc.PAGE_BYTES;
+
+    private static final long SYS_IO_SETUP = 206;
+    private static final long SYS_IO_DESTROY = 207;
+    private static final long SYS_IO_GETEVENTS = 208;
+    private static final long SYS_IO_SUBMIT = 209;
+    private static final int MAX_REQUEST_COUNT = 256;
+    private static final int MAX_INTERRUPTION_COUNT = 10_000;
+
+    // A struct iocb, whose other fields are 0 for a read, and a struct io_event.
+    private static final int REQUEST_WORD_COUNT = 8;
+    private static final int REQUEST_INDEX_WORD = 0;
+    private static final int REQUEST_DESCRIPTOR_WORD = 2;
+    private static final int REQUEST_BUFFER_WORD = 3;
+    private static final int REQUEST_SIZE_WORD = 4;
+    private static final int REQUEST_OFFSET_WORD = 5;
+    private static final int EVENT_WORD_COUNT = 4;
+    private static final int EVENT_INDEX_WORD = 0;
+    private static final int EVENT_RESULT_WORD = 2;
+
+    /** A range may cross a page boundary. */
+    private static final long BUFFER_BYTES = 2L * Libc.PAGE_BYTES;
+
+    private final int fileDescriptor;
+    private final long context;
+    private final long buffers = AddressSpace.reserveRange(MAX_REQUEST_COUNT * BUFFER_BYTES);
+    private final long requests = Libc.allocateZeroed((long) MAX_REQUEST_COUNT * REQUEST_WORD_COUNT * Long.BYTES);
+    private final long requestPointers = Libc.allocateZeroed((long) MAX_REQUEST_COUNT * Long.BYTES);
+    private final long events = Libc.allocateZeroed((long) MAX_REQUEST_COUNT * EVENT_WORD_COUNT * Long.BYTES);
+
+    private DirectReader(int fileDescriptor, long context) {
+        this.fileDescriptor = fileDescriptor;
+        this.context = context;
+    }
+
+    /** Returns null if the file is not open for direct reads, or if the kernel refuses a context. */
+    static @Nullable DirectReader tryCreate(int fileDescriptor) {
+        if (fileDescriptor < 0) {
+            return null;
+        }
+        long contextAddress = Libc.allocateZeroed(Long.BYTES);
+        boolean isCreated = Libc.callKernel(SYS_IO_SETUP, MAX_REQUEST_COUNT, contextAddress, 0, 0) == 0;
+        long context = Memory.getLong(contextAddress);
+        Libc.free(contextAddress);
+        return isCreated ? new DirectReader(fileDescriptor, context) : null;
+    }
+
+    /**
+     * Reads {@code sizeBytes} at each of the first {@code count} file offsets that is not negative, and replaces its element
+     * of {@code addresses} by that of a copy, which is valid until the next call. A failed read leaves its element as it is.
+     */
+    void readRanges(long[] fileOffsets, long[] addresses, int count, long sizeBytes) {
+        int requestCount = 0;
+        for (int index = 0; index < Math.min(count, MAX_REQUEST_COUNT); index++) {
+            if (fileOffsets[index] >= 0) {
+                Memory.putWord(requestPointers, requestCount++, prepareRequest(index, fileOffsets[index], sizeBytes));
+            }
+        }
+        int submittedCount = (int) Libc.callKernel(SYS_IO_SUBMIT, context, requestCount, requestPointers, 0);
+        awaitEvents(submittedCount);
+        for (int event = 0; event < submittedCount; event++) {
+            int index = (int) Memory.getWord(events, event * EVENT_WORD_COUNT + EVENT_INDEX_WORD);
+            long bufferOffset = fileOffsets[index] % Libc.PAGE_BYTES;
+            if (Memory.getWord(events, event * EVENT_WORD_COUNT + EVENT_RESULT_WORD) >= bufferOffset + sizeBytes) {
+                addresses[index] = buffers + index * BUFFER_BYTES + bufferOffset;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Libc.callKernel(SYS_IO_DESTROY, context, 0, 0, 0);
+        AddressSpace.freeRange(buffers, MAX_REQUEST_COUNT * BUFFER_BYTES, false);
+        Libc.free(requests);
+        Libc.free(requestPointers);
+        Libc.free(events);
+    }
+
+    private long prepareRequest(int index, long fileOffset, long sizeBytes) {
+        long request = requests + (long) index * REQUEST_WORD_COUNT * Long.BYTES;
+        long pageOffset = fileOffset & -Libc.PAGE_BYTES;
+        Memory.putWord(request, REQUEST_INDEX_WORD, index);
+        Memory.putWord(request, REQUEST_DESCRIPTOR_WORD, (long) fileDescriptor << Integer.SIZE);
+        Memory.putWord(request, REQUEST_BUFFER_WORD, buffers + index * BUFFER_BYTES);
+        Memory.putWord(
+                request,
+                REQUEST_SIZE_WORD,
+                Math.ceilDiv(fileOffset + sizeBytes - pageOffset, Libc.PAGE_BYTES) * Libc.PAGE_BYTES);
+        Memory.putWord(request, REQUEST_OFFSET_WORD, pageOffset);
+        return request;
+    }
+
+    /** A signal ends the wait early, with an error if no event has arrived. */
+    private void awaitEvents(int count) {
+        for (int receivedCount = 0, interruptionCount = 0; receivedCount < count; ) {
+            int remainingCount = count - receivedCount;
+            long target = events + (long) receivedCount * EVENT_WORD_COUNT * Long.BYTES;
+            long result = Libc.callKernel(SYS_IO_GETEVENTS, context, remainingCount, remainingCount, target);
+            receivedCount += (int) Math.max(0, result);
+            if (result < 0 && ++interruptionCount > MAX_INTERRUPTION_COUNT) {
+                throw new IllegalStateException("io_getevents keeps failing with remainingCount=" + remainingCount);
+            }
+        }
+    }
+}
