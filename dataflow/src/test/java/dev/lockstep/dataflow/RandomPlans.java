@@ -141,10 +141,14 @@ final class RandomPlans {
     private PhysicalNode addTopK(PhysicalNode input) {
         List<Integer> partition = random.nextBoolean() ? List.of(0) : List.of();
         long limit = choose(List.of(0L, 1L, 2L, 5L, 20L, Long.MAX_VALUE));
-        return builder.add(
-                new Operator.TopK(
-                        partition, generateOrdering(), choose(List.of(0L, 0L, 1L, 3L)), limit, random.nextBoolean()),
-                builder.add(new Operator.Exchange(partition), input));
+        Operator.TopK topK = new Operator.TopK(
+                partition, generateOrdering(), choose(List.of(0L, 0L, 1L, 3L)), limit, random.nextBoolean());
+        PhysicalNode candidates = limit == Long.MAX_VALUE || random.nextBoolean()
+                ? input
+                : builder.add(
+                        new Operator.TopK(partition, topK.ordering(), 0, topK.offset() + limit, true),
+                        exchange(input, 1));
+        return builder.add(topK, builder.add(new Operator.Exchange(partition), candidates));
     }
 
     private PhysicalNode addWindow(PhysicalNode input) {

@@ -148,12 +148,20 @@ class ViewPlanningTest {
     }
 
     @Test
-    void spreadsAGlobalTopKOverBuckets() {
+    void selectsTheCandidatesOfAGlobalTopKOnEachShard() {
         PhysicalPlan plan = planViews("SELECT sale_id FROM sales ORDER BY amount LIMIT 10 OFFSET 5");
-
         assertThat(findOperators(plan, Operator.TopK.class))
                 .extracting(Operator.TopK::limit)
                 .containsExactly(15L, 10L);
+        assertThat(findNodes(plan, Operator.Exchange.class)).hasSize(1);
+    }
+
+    @Test
+    void spreadsAGlobalTopKOfUnhashedRowsOverBuckets() {
+        PhysicalPlan plan = planViews("SELECT sale_id FROM refunds ORDER BY refund LIMIT 10");
+        assertThat(findOperators(plan, Operator.TopK.class))
+                .extracting(topK -> topK.partitionColumns().size())
+                .containsExactly(1, 0);
     }
 
     @Test

@@ -74,7 +74,7 @@ public final class OperatorFactory {
             case Operator.OrderedAggregate aggregate -> OrderedAggregateOperator.create(context, aggregate);
             case Operator.Index index -> new IndexOperator(context, index);
             case Operator.Join join -> createJoin(plan, context, join);
-            case Operator.TopK topK -> new TopKOperator(context, topK);
+            case Operator.TopK topK -> TopKOperator.create(context, topK);
             case Operator.Window window -> WindowOperator.create(context, window);
             case Operator.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
             case Operator.Sink sink -> new SinkOperator(context, sink, deltaCodec, tables != null);

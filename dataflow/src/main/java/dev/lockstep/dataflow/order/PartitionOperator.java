@@ -10,12 +10,16 @@ import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * An operator whose output is a function of each partition's rows. The state is the whole input. At each timestamp the
@@ -81,6 +85,37 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
     }
 
+    /** Emits a chunk of the consolidated output. */
+    void emitOutput(Batch rows) {
+        emit(rows);
+    }
+
+    /** Summarizes all stored partitions, of which there should be few. */
+    final void forEachSummary(Consumer<S> visitor) {
+        RowTable table = state.getTable();
+        Set<Partition.Key> keys = new HashSet<>();
+        for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {
+            long[] key = new long[partitionColumns.length];
+            for (int column = 0; column < key.length; column++) {
+                key[column] = table.get(row, column);
+            }
+            keys.add(new Partition.Key(key));
+        }
+        for (Partition.Key key : keys) {
+            Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
+            partition.setFirstRow(table.findGroup(key.words()));
+            S summary = createSummary(partition);
+            cacheSummary(partition, summary);
+            visitor.accept(summary);
+        }
+    }
+
+    private void cacheSummary(Partition partition, S summary) {
+        if (partition.getSize() >= MIN_CACHED_ROWS) {
+            cache.put(partition.getKey(), summary);
+        }
+    }
+
     @Override
     protected void flush() {
         if (input.isEmpty()) {
@@ -104,7 +139,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
             scratch.release(mark);
         }
         output.addRows(outputChunk);
-        output.drain(this::emit);
+        output.drain(this::emitOutput);
         if (delta.getRowCount() > MAX_RETAINED_DELTA_ROWS) {
             delta = new Batch(delta.getColumnCount());
         }
@@ -146,9 +181,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         for (int index = 0; index < ends.length; index++) {
             Partition partition = partitions.get(index);
             updateSummary(partition, summaries.get(index));
-            if (partition.getSize() >= MIN_CACHED_ROWS) {
-                cache.put(partition.getKey(), summaries.get(index));
-            }
+            cacheSummary(partition, summaries.get(index));
         }
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * OFFSET and LIMIT in each partition. The output is the first offset + limit rows minus the first offset rows, and each
  * of the two prefixes reports its own changes, so the work does not depend on the limit.
  */
-public final class TopKOperator extends PartitionOperator<TopKOperator.Prefixes> {
+public sealed class TopKOperator extends PartitionOperator<TopKOperator.Prefixes> permits ShardTopKOperator {
     private static final long MAX_CANDIDATE_ROWS = 100_000;
 
     private final RowOrdering ordering;
@@ -25,7 +25,13 @@ public final class TopKOperator extends PartitionOperator<TopKOperator.Prefixes>
     /** The rows before the output and those through its end; null stands for no rows and all rows respectively. */
     record Prefixes(@Nullable TopRows skipped, @Nullable TopRows included) {}
 
-    public TopKOperator(OperatorContext context, Operator.TopK topK) {
+    public static TopKOperator create(OperatorContext context, Operator.TopK topK) {
+        return context.getInput(0).distribution().isHashedWithin(topK.partitionColumns())
+                ? new TopKOperator(context, topK)
+                : new ShardTopKOperator(context, topK);
+    }
+
+    TopKOperator(OperatorContext context, Operator.TopK topK) {
         super(context, context.getInputShape(0), Ints.toArray(topK.partitionColumns()));
         this.topK = topK;
         List<RowOrdering.Key> keys =

@@ -62,7 +62,8 @@ final class OperatorFormatter {
             case Operator.TopK topK ->
                 formatOrdering(topK.partitionColumns(), topK.ordering(), node)
                         + (topK.limit() == LogicalPlan.TopK.UNLIMITED ? "" : " limit " + topK.limit())
-                        + (topK.offset() == 0 ? "" : " offset " + topK.offset());
+                        + (topK.offset() == 0 ? "" : " offset " + topK.offset())
+                        + (node.distribution().isHashedWithin(topK.partitionColumns()) ? "" : ", on each shard");
             case Operator.Window window ->
                 outputs + " " + formatOrdering(window.partitionColumns(), window.ordering(), node);
             case Operator.TemporalFilter filter ->

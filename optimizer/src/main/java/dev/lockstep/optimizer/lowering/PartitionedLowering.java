@@ -11,6 +11,7 @@ import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
@@ -19,8 +20,8 @@ import java.util.List;
 
 /** Adds the operator of a {@link RelationNode.Partitioned}, after the exchange that it needs. */
 final class PartitionedLowering {
-    /** Beyond this, the candidates of all buckets are no longer few. */
-    private static final long MAX_BUCKET_LIMIT = 1_000;
+    /** Beyond this, the candidates of all shards or buckets are no longer few. */
+    private static final long MAX_CANDIDATE_COUNT = 1_000;
 
     private PartitionedLowering() {}
 
@@ -31,25 +32,38 @@ final class PartitionedLowering {
                 && needsBuckets(aggregate, partitioned.input(), input)) {
             return aggregateInBuckets(aggregate, columns, input);
         }
-        RowStream candidates =
-                partitioned.operator() instanceof Operator.TopK topK && needsBuckets(topK, partitioned.input(), input)
-                        ? selectInBuckets(topK, partitioned.input(), input)
-                        : input;
+        RowStream candidates = partitioned.operator() instanceof Operator.TopK topK
+                ? selectCandidates(partitioned, topK, input)
+                : input;
         RowStream colocated = candidates.colocate(Scalars.mapAll(partitioned.partitionColumns(), columns::get));
         return RowStream.of(
                 input.builder(), colocated.apply(partitioned.operator()).node());
     }
 
-    /** A global top-k would keep its whole input on one shard, which matters unless its key suggests few rows. */
-    private static boolean needsBuckets(Operator.TopK topK, Relation relation, RowStream input) {
-        return topK.partitionColumns().isEmpty()
-                && !input.isColocated(List.of())
-                && topK.limit() <= MAX_BUCKET_LIMIT - topK.offset()
+    /** A top-k with few partitions would keep its whole input on few shards, so it gets only the best rows of each shard. */
+    private static RowStream selectCandidates(
+            RelationNode.Partitioned partitioned, Operator.TopK topK, RowStream input) {
+        Distribution distribution = input.node().distribution();
+        if (!partitioned.hasOnePartitionPerView()
+                || distribution.isHashedWithin(topK.partitionColumns())
+                || topK.limit() > MAX_CANDIDATE_COUNT - topK.offset()) {
+            return input;
+        }
+        if (distribution.hashed()) {
+            return input.apply(
+                    new Operator.TopK(topK.partitionColumns(), topK.ordering(), 0, topK.offset() + topK.limit(), true));
+        }
+        return topK.partitionColumns().isEmpty() && mayHaveManyRows(partitioned.input())
+                ? selectInBuckets(topK, partitioned.input(), input)
+                : input;
+    }
+
+    private static boolean mayHaveManyRows(Relation relation) {
+        return relation.getColumnCount() > 0
                 && relation.getUniqueKeys().stream()
                         .allMatch(key -> key.stream()
                                 .map(relation.getColumns()::get)
-                                .anyMatch(PartitionedLowering::mayIdentifyManyRows))
-                && relation.getColumnCount() > 0;
+                                .anyMatch(PartitionedLowering::mayIdentifyManyRows));
     }
 
     /** Buckets over few rows cost only a stage, so text, which may be a code or an identifier, counts too. */
@@ -57,7 +71,7 @@ final class PartitionedLowering {
         return Cardinality.isHigh(key) || key.type().isText();
     }
 
-    /** So would a global minimum or maximum, and one per period, because the current period gets all new rows. */
+    /** A global minimum or maximum would keep its input on one shard, and so would one per period, because the current period gets all new rows. */
     private static boolean needsBuckets(Operator.OrderedAggregate aggregate, Relation relation, RowStream input) {
         List<Expression> keys = (relation.getNode() instanceof RelationNode.Selection selection
                         ? selection.outputs()

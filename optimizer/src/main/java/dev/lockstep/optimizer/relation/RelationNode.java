@@ -91,8 +91,16 @@ public sealed interface RelationNode {
     /**
      * An {@link Operator.OrderedAggregate}, {@link Operator.TopK} or {@link Operator.Window}, each of which needs the rows
      * that agree on {@code partitionColumns} on one shard.
+     *
+     * @param hasOnePartitionPerView whether the partition columns, if any, only separate the views of a family
      */
-    record Partitioned(Relation input, List<Integer> partitionColumns, Operator operator) implements RelationNode {}
+    record Partitioned(
+            Relation input, List<Integer> partitionColumns, Operator operator, boolean hasOnePartitionPerView)
+            implements RelationNode {
+        public Partitioned(Relation input, List<Integer> partitionColumns, Operator operator) {
+            this(input, partitionColumns, operator, partitionColumns.isEmpty());
+        }
+    }
 
     record Union(List<Relation> inputs) implements RelationNode {}
 }

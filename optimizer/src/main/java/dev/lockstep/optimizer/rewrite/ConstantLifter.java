@@ -60,7 +60,7 @@ final class ConstantLifter {
             case RelationNode.Aggregation aggregation
             when isLiftable(aggregation.chain()) && !aggregation.keys().isEmpty() ->
                 liftAggregation(relation, aggregation);
-            case RelationNode.Partitioned(Relation input, List<Integer> _, Operator.TopK topK) ->
+            case RelationNode.Partitioned(Relation input, List<Integer> _, Operator.TopK topK, boolean _) ->
                 liftTopK(relation, input, topK);
             default -> Lifted.unchanged(relation);
         };
@@ -143,7 +143,11 @@ final class ConstantLifter {
                 Scalars.mapAll(topK.ordering(), key -> ErrorChecks.createCheck(key.expression()));
         Operator operator = new Operator.TopK(partitionColumns, topK.ordering(), topK.offset(), topK.limit(), true);
         return new Lifted(
-                relations.intern(new RelationNode.Partitioned(lifted.relation(), partitionColumns, operator)),
+                relations.intern(new RelationNode.Partitioned(
+                        lifted.relation(),
+                        partitionColumns,
+                        operator,
+                        topK.partitionColumns().isEmpty())),
                 lifted.routeColumns(),
                 Scalars.concatenate(lifted.checks(), sortKeyChecks));
     }

@@ -136,6 +136,9 @@ public sealed interface Operator {
      * In each partition, the {@code limit} rows after the first {@code offset}, with ties broken on the whole row. The
      * state is the whole input; dOut = new selection - old selection. Sort keys are column references.
      *
+     * <p>If the input is hashed on other columns than the partition's, each shard selects from its own rows. The offset is then
+     * 0, and the only consumer is an exchange to a top-k of at most as many rows.
+     *
      * @param keepErrors whether a row with an error in a sort key passes to the output, beside the selection
      */
     record TopK(List<Integer> partitionColumns, List<SortKey> ordering, long offset, long limit, boolean keepErrors)

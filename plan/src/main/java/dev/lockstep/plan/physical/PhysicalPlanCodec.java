@@ -9,7 +9,7 @@ import dev.lockstep.core.DataType;
  * supplies the checksum.
  */
 public final class PhysicalPlanCodec {
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     private PhysicalPlanCodec() {}
 
