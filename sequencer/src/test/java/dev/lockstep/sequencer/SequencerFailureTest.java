@@ -32,6 +32,24 @@ class SequencerFailureTest {
     }
 
     @Test
+    void restoresCommittedTimestampsBeforeAnElection() {
+        TestCluster cluster = new TestCluster(1, 3);
+        for (int sequence = 1; sequence <= 60; sequence++) {
+            cluster.submitEntry(cluster.createEntry("producer", sequence, 1, 0));
+        }
+        cluster.sequencerMachines.forEach(SimulatedNode::losePower);
+
+        cluster.sequencerMachines.getFirst().start();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.sequencers.get(cluster.members.getFirst()).getLatestTimestamp())
+                .isIn(cluster.records.stream().map(TimestampRecord::timestamp).toList());
+        cluster.sequencerMachines.subList(1, 3).forEach(SimulatedNode::start);
+        assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 60)).entries())
+                .hasSize(60);
+    }
+
+    @Test
     void commitsWithoutWaitingForTheLeadersSlowDisk() {
         TestCluster cluster = new TestCluster(1, 3);
         InputEntry entry = cluster.createEntry(null, 0, 1, 0);

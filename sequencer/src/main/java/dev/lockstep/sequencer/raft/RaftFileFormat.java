@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RaftFileFormat {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     private static final int PREFIX_BYTES = 8;
     private static final RecordCodec<Frame> CODEC = RecordCodec.of(Frame.class);
@@ -36,6 +36,9 @@ final class RaftFileFormat {
 
     /** Removes the entries from {@code index} on. */
     record Truncation(long index) implements Frame {}
+
+    /** States that the entries up to {@code position} are committed. */
+    record Commit(LogPosition position) implements Frame {}
 
     record SnapshotStart(LogPosition position, int chunkCount) implements Frame {}
 

@@ -53,7 +53,7 @@ public final class RaftReplica {
         this.storage = storage;
         this.samples = new MemberSamples(environment.getClock(), storage);
         this.onLeadershipChange = () -> environment.getScheduler().execute(leadershipListener);
-        this.machine = new StateMachineAdapter(environment, machine, onLeadershipChange);
+        this.machine = new StateMachineAdapter(environment, storage, machine, onLeadershipChange);
 
         messenger.register(RaftProtocol.PROBE, (_, roster) -> answerProbe(roster));
         messenger.register(RaftProtocol.ENVELOPE, this::receiveEnvelope);
@@ -67,6 +67,7 @@ public final class RaftReplica {
             Runnable leadershipListener) {
         return RaftStorage.open(messenger.getEnvironment()).thenApply(storage -> {
             RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, leadershipListener);
+            replica.machine.compactStoredLog();
             new RestartGate(messenger, configuration, storage, replica::mergeRoster, replica::startNode).probeMembers();
             return replica;
         });

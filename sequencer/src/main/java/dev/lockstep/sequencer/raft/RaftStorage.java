@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -42,6 +43,9 @@ final class RaftStorage {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAX_WAITER_COUNT = 4_096;
 
+    /** How often the commit index is saved, and how far it lags, so that a slower member needs no snapshot to catch up. */
+    private static final int COMMIT_STEP_COUNT = 32;
+
     private record Waiter(long changeCount, Runnable action) {}
 
     private final Environment environment;
@@ -52,6 +56,7 @@ final class RaftStorage {
     private final Deque<Runnable> idleActions = new ArrayDeque<>();
     private Metadata metadata = new Metadata(Roster.EMPTY, 0, null, true);
     private @Nullable Snapshot snapshot;
+    private LogPosition committedPosition = LogPosition.EMPTY;
     private long changeCount;
     private long durableChangeCount;
     private long logSizeBytes;
@@ -90,6 +95,14 @@ final class RaftStorage {
         return entries.values();
     }
 
+    /** Returns the entries after the snapshot that the file marked as committed when it was opened. */
+    List<Entry> getCommittedEntries() {
+        Entry last = entries.get(committedPosition.index());
+        return last == null || last.term() != committedPosition.term()
+                ? List.of()
+                : List.copyOf(entries.headMap(last.index(), true).values());
+    }
+
     LogPosition getLastPosition() {
         LogPosition base = getSnapshotPosition();
         Entry last = entries.isEmpty() ? null : entries.lastEntry().getValue();
@@ -119,6 +132,13 @@ final class RaftStorage {
     void appendEntry(Entry entry) {
         entries.put(entry.index(), entry);
         appendFrame(entry);
+    }
+
+    void recordCommit(long commitIndex) {
+        Entry entry = commitIndex % COMMIT_STEP_COUNT == 0 ? entries.get(commitIndex - COMMIT_STEP_COUNT) : null;
+        if (entry != null) {
+            appendFrame(new Commit(new LogPosition(entry.term(), entry.index())));
+        }
     }
 
     void truncateEntries(long firstIndex) {
@@ -168,6 +188,7 @@ final class RaftStorage {
             case Header _, SnapshotStart _ -> {}
             case Metadata stored -> metadata = stored;
             case Entry entry -> entries.put(entry.index(), entry);
+            case Commit(LogPosition position) -> committedPosition = position;
             case Truncation(long index) -> entries.tailMap(index).clear();
         }
     }

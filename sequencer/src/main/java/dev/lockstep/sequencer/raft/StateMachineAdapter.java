@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.transport.Environment;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
@@ -12,17 +14,38 @@ final class StateMachineAdapter implements StateMachine {
     static final byte[] NO_COMMAND = new byte[0];
 
     private final Environment environment;
+    private final RaftStorage storage;
     private final ReplicatedStateMachine machine;
     private final Runnable onNoCommand;
 
-    StateMachineAdapter(Environment environment, ReplicatedStateMachine machine, Runnable onNoCommand) {
+    StateMachineAdapter(Environment environment, RaftStorage storage, ReplicatedStateMachine machine, Runnable onNoCommand) {
         this.environment = environment;
+        this.storage = storage;
         this.machine = machine;
         this.onNoCommand = onNoCommand;
     }
 
+    /**
+     * Folds the stored entries that are known to be committed into a snapshot. Call it before Raft starts, which would
+     * apply them only after an election, in one task that outlasts the new leader's timeout.
+     */
+    void compactStoredLog() {
+        List<Entry> entries = storage.getCommittedEntries();
+        if (entries.isEmpty()) {
+            return;
+        }
+        Snapshot base = storage.getSnapshot();
+        if (base != null) {
+            machine.installSnapshot(base.chunks());
+        }
+        entries.stream().map(Entry::command).filter(command -> command.length > 0).forEach(machine::applyCommand);
+        Entry last = entries.getLast();
+        storage.saveSnapshot(new Snapshot(new LogPosition(last.term(), last.index()), machine.takeSnapshot()));
+    }
+
     @Override
     public Object runOperation(long commitIndex, Object operation) {
+        storage.recordCommit(commitIndex);
         byte[] command = (byte[]) operation;
         if (command.length == 0) {
             onNoCommand.run();

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,7 +40,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("3:4311ebed");
+                .isEqualTo("4:2de42112");
     }
 
     @Test
@@ -102,6 +103,7 @@ class RaftFileFormatTest {
             frames.add(new Entry(frames.size(), 17, Command.CODEC.encode(command)));
         }
         frames.add(new Truncation(18));
+        frames.add(new Commit(new LogPosition(17, 2)));
         return frames;
     }
 
