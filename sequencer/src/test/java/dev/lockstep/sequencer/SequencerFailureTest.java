@@ -45,7 +45,8 @@ class SequencerFailureTest {
         assertThat(cluster.sequencers.get(cluster.members.getFirst()).getLatestTimestamp())
                 .isIn(cluster.records.stream().map(TimestampRecord::timestamp).toList());
         cluster.sequencerMachines.subList(1, 3).forEach(SimulatedNode::start);
-        assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 60)).entries())
+        assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 60))
+                        .entries())
                 .hasSize(60);
     }
 

@@ -1,9 +1,9 @@
 package dev.lockstep.sequencer.raft;
 
-import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Frame;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Header;

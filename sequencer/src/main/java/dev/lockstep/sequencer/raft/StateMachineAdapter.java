@@ -1,7 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
-import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.transport.Environment;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
@@ -18,7 +18,8 @@ final class StateMachineAdapter implements StateMachine {
     private final ReplicatedStateMachine machine;
     private final Runnable onNoCommand;
 
-    StateMachineAdapter(Environment environment, RaftStorage storage, ReplicatedStateMachine machine, Runnable onNoCommand) {
+    StateMachineAdapter(
+            Environment environment, RaftStorage storage, ReplicatedStateMachine machine, Runnable onNoCommand) {
         this.environment = environment;
         this.storage = storage;
         this.machine = machine;
@@ -38,7 +39,10 @@ final class StateMachineAdapter implements StateMachine {
         if (base != null) {
             machine.installSnapshot(base.chunks());
         }
-        entries.stream().map(Entry::command).filter(command -> command.length > 0).forEach(machine::applyCommand);
+        entries.stream()
+                .map(Entry::command)
+                .filter(command -> command.length > 0)
+                .forEach(machine::applyCommand);
         Entry last = entries.getLast();
         storage.saveSnapshot(new Snapshot(new LogPosition(last.term(), last.index()), machine.takeSnapshot()));
     }

@@ -7,15 +7,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** Each producer's last sequence number, which is kept forever, and an index into the retained records. */
+/**
+ * Each producer's last sequence number, which is kept forever, and an index into the retained records. The index has
+ * one entry for each short span of timestamps, because every snapshot copies it.
+ */
 final class ProducerTable {
-    /** The producer's last sequence number at each of the timestamps, both ascending. */
-    record StoredProducer(String name, long lastSequence, long[] timestamps, long[] lastSequences) {}
+    private static final long MAX_SPAN_MILLIS = 500;
+
+    /** An inclusive range of timestamps, the first and the last of which have entries of the producer. */
+    record Span(long firstTimestamp, long lastTimestamp) {}
+
+    /** The producer's spans, and its last sequence number in each, all ascending. */
+    record StoredProducer(
+            String name, long lastSequence, long[] firstTimestamps, long[] lastTimestamps, long[] lastSequences) {}
 
     private static final class Producer {
-        final LongArrayList timestamps = new LongArrayList(1);
+        final LongArrayList firstTimestamps = new LongArrayList(1);
+        final LongArrayList lastTimestamps = new LongArrayList(1);
         final LongArrayList lastSequences = new LongArrayList(1);
         long lastSequence;
     }
@@ -30,31 +40,36 @@ final class ProducerTable {
     void advanceProducer(String name, long lastSequence, long timestamp) {
         Producer producer = producers.computeIfAbsent(name, _ -> new Producer());
         producer.lastSequence = lastSequence;
-        int lastIndex = producer.timestamps.size() - 1;
-        if (lastIndex >= 0 && producer.timestamps.getLong(lastIndex) == timestamp) {
+        int lastIndex = producer.firstTimestamps.size() - 1;
+        if (lastIndex >= 0 && timestamp - producer.firstTimestamps.getLong(lastIndex) < MAX_SPAN_MILLIS) {
+            producer.lastTimestamps.set(lastIndex, timestamp);
             producer.lastSequences.set(lastIndex, lastSequence);
         } else {
-            producer.timestamps.add(timestamp);
+            producer.firstTimestamps.add(timestamp);
+            producer.lastTimestamps.add(timestamp);
             producer.lastSequences.add(lastSequence);
         }
     }
 
-    /** Returns the indexed timestamps at which the inclusive range of sequence numbers may have been applied. */
-    LongStream findTimestamps(String name, long fromSequence, long toSequence) {
+    /** Returns the indexed spans in which the inclusive range of sequence numbers may have been applied. */
+    Stream<Span> findSpans(String name, long fromSequence, long toSequence) {
         Producer producer = producers.get(name);
         if (producer == null || toSequence < 1) {
-            return LongStream.empty();
+            return Stream.empty();
         }
-        int endIndex = Math.min(findCeilingIndex(producer.lastSequences, toSequence) + 1, producer.timestamps.size());
+        int endIndex =
+                Math.min(findCeilingIndex(producer.lastSequences, toSequence) + 1, producer.lastSequences.size());
         return IntStream.range(findCeilingIndex(producer.lastSequences, fromSequence), endIndex)
-                .mapToLong(producer.timestamps::getLong);
+                .mapToObj(index ->
+                        new Span(producer.firstTimestamps.getLong(index), producer.lastTimestamps.getLong(index)));
     }
 
-    /** Drops the index entries at or before {@code truncatedTimestamp}. */
+    /** Drops the spans that end at or before {@code truncatedTimestamp}. */
     void truncateIndex(long truncatedTimestamp) {
         for (Producer producer : producers.values()) {
-            int count = findCeilingIndex(producer.timestamps, truncatedTimestamp + 1);
-            for (LongArrayList column : List.of(producer.timestamps, producer.lastSequences)) {
+            int count = findCeilingIndex(producer.lastTimestamps, truncatedTimestamp + 1);
+            for (LongArrayList column :
+                    List.of(producer.firstTimestamps, producer.lastTimestamps, producer.lastSequences)) {
                 column.removeElements(0, count);
                 column.trim();
             }
@@ -64,14 +79,19 @@ final class ProducerTable {
     List<StoredProducer> getStoredProducers() {
         List<StoredProducer> stored = new ArrayList<>();
         producers.forEach((name, producer) -> stored.add(new StoredProducer(
-                name, producer.lastSequence, producer.timestamps.toLongArray(), producer.lastSequences.toLongArray())));
+                name,
+                producer.lastSequence,
+                producer.firstTimestamps.toLongArray(),
+                producer.lastTimestamps.toLongArray(),
+                producer.lastSequences.toLongArray())));
         return stored;
     }
 
     void addStoredProducer(StoredProducer stored) {
         Producer producer = new Producer();
         producer.lastSequence = stored.lastSequence();
-        producer.timestamps.addElements(0, stored.timestamps());
+        producer.firstTimestamps.addElements(0, stored.firstTimestamps());
+        producer.lastTimestamps.addElements(0, stored.lastTimestamps());
         producer.lastSequences.addElements(0, stored.lastSequences());
         producers.put(stored.name(), producer);
     }

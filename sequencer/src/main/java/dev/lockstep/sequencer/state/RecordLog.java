@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
@@ -98,6 +99,12 @@ final class RecordLog {
     /** Returns, lazily, the retained records after {@code timestamp}. */
     Iterator<TimestampRecord> readAfter(long timestamp) {
         return Iterators.transform(records.tailMap(timestamp, false).values().iterator(), RecordLog::decodeRecord);
+    }
+
+    /** Returns the timestamps of the retained records in {@code span}. */
+    Set<Long> getTimestamps(ProducerTable.Span span) {
+        return records.subMap(span.firstTimestamp(), true, span.lastTimestamp(), true)
+                .keySet();
     }
 
     /** Returns the entries of {@code producer} in a retained record. A storm of retries decodes each record only once. */

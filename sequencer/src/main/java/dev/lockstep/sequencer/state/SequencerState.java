@@ -127,13 +127,16 @@ public final class SequencerState implements ReplicatedStateMachine {
         return result;
     }
 
-    /** Returns the first of the entries in the range: those of a bounded number of timestamps. */
+    /** Returns the first of the entries in the range: those of whole spans, and of a bounded number of timestamps. */
     public ProducerHistory readProducer(String producer, long fromSequence, long toSequence) {
-        List<SequencedEntry> found = producers
-                .findTimestamps(producer, fromSequence, toSequence)
-                .filter(timestamp -> timestamp > records.getTruncatedTimestamp())
-                .limit(MAX_HISTORY_TIMESTAMP_COUNT)
-                .mapToObj(timestamp -> records.readEntries(timestamp, producer))
+        List<Long> timestamps = new ArrayList<>();
+        Iterator<ProducerTable.Span> spans =
+                producers.findSpans(producer, fromSequence, toSequence).iterator();
+        while (spans.hasNext() && timestamps.size() < MAX_HISTORY_TIMESTAMP_COUNT) {
+            timestamps.addAll(records.getTimestamps(spans.next()));
+        }
+        List<SequencedEntry> found = timestamps.stream()
+                .map(timestamp -> records.readEntries(timestamp, producer))
                 .flatMap(List::stream)
                 .filter(sequenced -> sequenced.entry().getFirstAppliedSequence() <= toSequence
                         && sequenced.entry().getLastSequence() >= fromSequence)

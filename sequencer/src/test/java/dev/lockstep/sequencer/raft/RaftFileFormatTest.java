@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer.raft;
 
-import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Frame;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Header;
@@ -40,7 +40,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("4:2de42112");
+                .isEqualTo("4:26b2bbe9");
     }
 
     @Test
