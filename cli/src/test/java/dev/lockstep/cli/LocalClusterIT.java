@@ -2,6 +2,7 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -17,6 +18,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,12 +79,7 @@ final class LocalClusterIT {
         long pastTimestamp =
                 Long.parseLong(queryValue(0, "INSERT INTO entries VALUES (4, 0); SHOW last_commit_timestamp"));
         execute(1, "UPDATE entries SET amount = amount + 8 WHERE id = 2; UPDATE entries SET amount = 1 WHERE id = 9");
-        long lastTimestamp =
-                Long.parseLong(queryValue(1, "DELETE FROM entries WHERE id = 4; SHOW last_commit_timestamp"));
-        while (getStatus().get("checkpoint_timestamp").asLong() < lastTimestamp) {
-            Thread.sleep(Duration.ofMillis(500));
-        }
-
+        executeAndWaitForCheckpoint("DELETE FROM entries WHERE id = 4");
         runClusterCommand("stop");
         assertThat(listNodes("log")).allMatch(node -> node.get("state").asText().equals("stopped"));
         runClusterCommand("start");
@@ -96,8 +94,36 @@ final class LocalClusterIT {
                 .containsExactly("7.25", "4 7.25", "2.00", "id = 8");
     }
 
+    @Test
+    void failsViewsThatWouldExhaustTheHeapAndKeepsServingTheOthers() throws Exception {
+        execute(0, """
+            CREATE MATERIALIZED VIEW pairs AS
+                SELECT a.id AS a, b.id AS b, a.amount + b.id AS c, b.amount + a.id AS d FROM entries a JOIN entries b USING (amount);
+            CREATE MATERIALIZED VIEW labels AS SELECT repeat(id::text, 500000) FROM entries;
+            """);
+        executeAndWaitForCheckpoint(IntStream.range(0, 20_000)
+                .mapToObj(id -> "(%d, %d)".formatted(id, id % 4))
+                .collect(Collectors.joining(", ", "INSERT INTO entries VALUES ", "")));
+        assertThat(queryTotal(1)).isEqualTo("30000.00");
+        for (String view : List.of("pairs", "labels")) {
+            assertThatThrownBy(() -> queryValue(0, "SELECT count(*) FROM " + view))
+                    .hasMessageContaining("exceeded a limit");
+        }
+        assertThat(listNodes("worker"))
+                .allMatch(node -> node.get("state").asText().equals("running"));
+        execute(0, "DROP MATERIALIZED VIEW pairs; DROP MATERIALIZED VIEW labels");
+    }
+
+    private void executeAndWaitForCheckpoint(String sql) throws Exception {
+        long timestamp = Long.parseLong(queryValue(0, sql + "; SHOW last_commit_timestamp"));
+        while (getStatus().get("checkpoint_timestamp").asLong() < timestamp) {
+            Thread.sleep(Duration.ofMillis(500));
+        }
+    }
+
     private void runClusterCommand(String arguments) throws IOException, InterruptedException {
-        CHECKOUT.run("cluster " + arguments + " --data-directory " + directory);
+        new LockstepCommand(CHECKOUT.launcher(), "-Xmx512m")
+                .run("cluster " + arguments + " --data-directory " + directory);
     }
 
     private JsonNode getStatus() throws IOException, InterruptedException {

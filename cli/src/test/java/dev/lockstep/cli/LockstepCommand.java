@@ -11,13 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs a {@code lockstep} launcher as a user would. */
-record LockstepCommand(Path launcher) {
+record LockstepCommand(Path launcher, String javaOptions) {
     static final Path PROJECT_DIRECTORY = Path.of("..").toAbsolutePath().normalize();
     static final LockstepCommand CHECKOUT = new LockstepCommand(PROJECT_DIRECTORY.resolve("bin/lockstep"));
 
+    LockstepCommand(Path launcher) {
+        this(launcher, "");
+    }
+
     /** Returns the standard output of a command that must succeed. The arguments are separated by spaces. */
     String run(String arguments) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(launcher.toString()));
+        List<String> command =
+                new ArrayList<>(List.of("env", "LOCKSTEP_JAVA_OPTIONS=" + javaOptions, launcher.toString()));
         command.addAll(List.of(arguments.split(" ")));
         return runProgram(command);
     }

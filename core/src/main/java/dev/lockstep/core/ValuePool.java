@@ -21,6 +21,7 @@ public final class ValuePool {
     private static final int MIN_PREFETCHED_ENTRY_COUNT = 8192;
 
     private static final int PREFETCH_BLOCK_SIZE = 256;
+    private static final int LARGE_VALUE_BYTES = 16 << 10;
 
     /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
     private PoolPage[] pages = {new PoolPage(true)};
@@ -28,6 +29,7 @@ public final class ValuePool {
     private final @Nullable PoolIndex[] partitions = new PoolIndex[1 << PARTITION_BITS];
     private final IntStack freeEntries = new IntStack();
     private final IntStack sweepCandidates = new IntStack();
+    private Runnable largeValueListener = () -> {};
     private int entryLimit;
     private int entryCount;
     private long contentBytes;
@@ -51,8 +53,16 @@ public final class ValuePool {
         if (entry < 0) {
             entry = addEntry(hash, bytes, offset, length);
             partition.add(hash, entry);
+            if (length >= LARGE_VALUE_BYTES) {
+                largeValueListener.run();
+            }
         }
         return Words.FIRST_HANDLE + entry;
+    }
+
+    /** Runs {@code listener} after each large value that is added, so that the owner can watch the heap. */
+    public void setLargeValueListener(Runnable listener) {
+        largeValueListener = listener;
     }
 
     /** Returns a handle's bytes, which the caller must not modify. */

@@ -21,6 +21,7 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.HeapGuard;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
@@ -66,6 +67,7 @@ public final class Shard implements AutoCloseable {
     private final PlanManager plans;
     private final FailureTracker failures;
     private List<InputSegment> segments = List.of();
+    private @Nullable HeapGuard heapGuard;
     private int stageCount;
     private int nextStage;
     private int finishedBackfillCount;
@@ -129,6 +131,12 @@ public final class Shard implements AutoCloseable {
         if (input.catalog() != null) {
             plans.beginChange(input.catalog());
         }
+        if (!input.failedViewIds().isEmpty()) {
+            failures.failViews(input.failedViewIds());
+        }
+        if (heapGuard != null) {
+            heapGuard.reset();
+        }
         segments = input.segments();
         stageCount = plans.isBackfilling() ? MIN_BACKFILL_STAGE_COUNT : 0;
         for (Graph graph : plans.getGraphs()) {
@@ -168,7 +176,11 @@ public final class Shard implements AutoCloseable {
         if (nextStage < stageCount) {
             failures.announceFailures(stage, outbox);
         }
-        return outbox.takePayloads();
+        byte[] @Nullable [] payloads = outbox.takePayloads();
+        if (heapGuard != null) {
+            heapGuard.checkPayloads(payloads);
+        }
+        return payloads;
     }
 
     /**
@@ -245,6 +257,12 @@ public final class Shard implements AutoCloseable {
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
     public void enableProfiling() {
         timer.enable();
+    }
+
+    /** Makes a step throw {@link HeapGuard.HeapExhaustedException} before an operator exhausts the heap. */
+    public void setHeapGuard(HeapGuard guard) {
+        heapGuard = guard;
+        timer.setHeapGuard(guard, store.getPool());
     }
 
     public ShardStatistics getStatistics() {

@@ -4,6 +4,7 @@ import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.DeltaTable;
@@ -60,7 +61,7 @@ public record ShardStatistics(
             for (StreamOperator operator : graph.getOperators().values()) {
                 OperatorStatistics statistics = OperatorStatistics.collect(operator);
                 operators.add(statistics);
-                ViewErrors.findDependentViews(operator, _ -> true)
+                ViewErrors.findDependentViews(operator, SinkOperator::isPublishing)
                         .forEach(viewId -> relationSizes.merge(viewId, statistics.sizeBytes(), Long::sum));
             }
         }

@@ -14,6 +14,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.raft.RaftReplica;
+import dev.lockstep.sequencer.state.CatalogHistory;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -90,6 +91,11 @@ public final class SequencerNode {
     /** Returns the timestamp of the last catalog change, or 0. */
     public long getCatalogTimestamp() {
         return state.getCatalogs().getNewest().timestamp();
+    }
+
+    /** See {@link CatalogHistory#getCatalogsFrom}. */
+    public List<StoredCatalog> getCatalogsFrom(long timestamp) {
+        return state.getCatalogs().getCatalogsFrom(timestamp);
     }
 
     public WorkerState getWorkerState() {

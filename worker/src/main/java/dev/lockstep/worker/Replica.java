@@ -29,8 +29,11 @@ import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
+import dev.lockstep.worker.topology.ViewFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +50,7 @@ final class Replica {
     private final WorkerContext context;
     private final int groupIndex;
     private final long startTimestamp;
+    private final List<ViewFailure> viewFailures;
     private final BlobAccess blobs;
     private final List<ShardThread> threads;
     private final Exchange exchange;
@@ -62,6 +66,8 @@ final class Replica {
     private Layout layout;
     private Phase phase = Phase.RESTORING;
     private Catalog catalog = Catalog.EMPTY;
+    private @Nullable ViewFailure viewFailure;
+    private long startedTimestamp;
     private long completedTimestamp;
     private long catalogChangeTimestamp;
     private long flaggedTimestamp;
@@ -79,9 +85,10 @@ final class Replica {
         this.layout = layout;
         this.startTimestamp = start;
         this.completedTimestamp = start;
+        this.viewFailures = topology.viewFailures();
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
-        threads = context.createThreads(layout, groupIndex);
+        threads = context.createThreads(layout, groupIndex, this::handleHeapExhaustion);
         exchange = new Exchange(messenger, layout, groupIndex, start, configuration.exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
         inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
@@ -150,7 +157,8 @@ final class Replica {
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
                 checkpointer.isWriting(),
-                catalogChangeTimestamp);
+                catalogChangeTimestamp,
+                viewFailure);
     }
 
     /** Returns whether this replica is stale and a new one could start from a later timestamp. */
@@ -250,7 +258,17 @@ final class Replica {
             catalogChangeTimestamp = next.timestamp();
         }
         if (next.catalog() == null || mayApply(next.catalog())) {
-            driver.startStep(inputs.takeInput());
+            startedTimestamp = next.timestamp();
+            driver.startStep(inputs.takeInput(), ViewFailure.selectViews(viewFailures, startedTimestamp));
+        }
+    }
+
+    /** If the other replica stops too, the coordinator fails the views and rolls back. */
+    private void handleHeapExhaustion(Set<Integer> viewIds, String reason) {
+        if (phase != Phase.STALE) {
+            LOGGER.warn("Abandoning timestamp={} for viewIds={}: {}", startedTimestamp, viewIds, reason);
+            viewFailure = new ViewFailure(viewIds, startedTimestamp, startedTimestamp);
+            close();
         }
     }
 

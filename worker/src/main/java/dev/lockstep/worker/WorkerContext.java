@@ -1,8 +1,10 @@
 package dev.lockstep.worker;
 
 import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.dataflow.runtime.HeapGuard;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Network;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.HistoryFilter;
@@ -12,7 +14,9 @@ import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 
 /**
  * What the replicas of one worker share.
@@ -32,7 +36,8 @@ record WorkerContext(
     }
 
     /** Creates the threads of one group's shards. */
-    List<ShardThread> createThreads(Layout layout, int groupIndex) {
+    List<ShardThread> createThreads(
+            Layout layout, int groupIndex, BiConsumer<Set<Integer>, String> exhaustionListener) {
         List<ShardThread> threads = new ArrayList<>();
         for (int index = 0; index < layout.shardsPerGroup(); index++) {
             Executor executor = idleExecutors.isEmpty()
@@ -42,7 +47,9 @@ record WorkerContext(
             threads.add(new ShardThread(
                     getEnvironment(),
                     executor,
-                    ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())));
+                    ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget()),
+                    new HeapGuard(layout.shardsPerGroup(), Network.MAX_MESSAGE_BYTES),
+                    exhaustionListener));
         }
         return threads;
     }

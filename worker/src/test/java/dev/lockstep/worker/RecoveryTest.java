@@ -2,11 +2,15 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.simulation.SimulatedNetwork;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.output.ViewSelection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +141,28 @@ class RecoveryTest {
             }
             assertThatThrownBy(() -> cluster.waitFor(client.replayPairs("accounts", expectedRows.firstKey())))
                     .hasMessageContaining("older than the oldest checkpoint");
+        }
+    }
+
+    @Test
+    void replaysWithoutViewThatWasDroppedWhileWorkersWereDown() {
+        try (TestCluster cluster = new TestCluster(12, 4)) {
+            BankClient client = cluster.getClient();
+            int droppedViewId = client.getViewId("brief");
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+            cluster.runForSeconds(1);
+            long stalledTimestamp = client.getPublishedTimestamp();
+            cluster.waitFor(client.changeCatalog("DROP MATERIALIZED VIEW brief"));
+            cluster.runForSeconds(12);
+            cluster.getWorkers().forEach(SimulatedNode::start);
+            cluster.simulation.runUntil(client::isCatalogActive, TestCluster.TIMEOUT);
+
+            assertThat(cluster.waitFor(client.getWorkers().readHistory(ViewSelection.EMPTY, stalledTimestamp, 1))
+                            .getFirst()
+                            .errors())
+                    .extracting(ViewError::viewId, ViewError::code)
+                    .containsExactly(tuple(droppedViewId, ErrorCode.LIMIT_EXCEEDED));
+            cluster.verifyResults();
         }
     }
 

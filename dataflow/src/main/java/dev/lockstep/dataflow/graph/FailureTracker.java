@@ -52,6 +52,16 @@ public final class FailureTracker {
         announcedOwners.addAll(Sets.difference(shard.errors().listFailedOwners(), knownOwners));
     }
 
+    /** Fails the operators that only {@code viewIds} need. Every shard must do so at the same timestamp. */
+    public void failViews(Set<Integer> viewIds) {
+        forEachOperator(operator -> {
+            Set<Integer> dependents = ViewErrors.findDependentViews(operator);
+            if (!dependents.isEmpty() && viewIds.containsAll(dependents)) {
+                operator.fail();
+            }
+        });
+    }
+
     /** Fails the operators whose state is too large and all dependents of failed operators, and frees their state. */
     public void applyFailures() {
         for (Graph graph : plans.getGraphs()) {

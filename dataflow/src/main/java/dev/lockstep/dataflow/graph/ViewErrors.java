@@ -33,7 +33,7 @@ public final class ViewErrors {
                 for (ErrorCounts.Entry entry :
                         entriesByOwner.getOrDefault(operator.getContext().getOwner(), List.of())) {
                     Set<Integer> viewIds = entry.viewId() == ErrorCounts.ALL_VIEWS
-                            ? findDependentViews(operator, sink -> !sink.hasFailed())
+                            ? findDependentViews(operator, sink -> sink.isPublishing() && !sink.hasFailed())
                             : Set.of(entry.viewId());
                     viewIds.forEach(viewId -> errors.add(new ViewError(viewId, entry.code(), entry.count())));
                 }
@@ -44,13 +44,18 @@ public final class ViewErrors {
         return ViewError.combine(errors);
     }
 
+    /** Returns the ids of all views that depend on an operator, including those that are being backfilled. */
+    public static Set<Integer> findDependentViews(StreamOperator operator) {
+        return findDependentViews(operator, _ -> true);
+    }
+
     /** Returns the ids of the views that depend on an operator, among the sinks that satisfy {@code sinkFilter}. */
     public static Set<Integer> findDependentViews(StreamOperator operator, Predicate<SinkOperator> sinkFilter) {
         Traverser<StreamOperator> traverser =
                 Traverser.forGraph(node -> Lists.transform(node.getConsumers(), StreamOperator.Edge::operator));
         Set<Integer> viewIds = new TreeSet<>();
         for (StreamOperator dependent : traverser.breadthFirst(operator)) {
-            if (dependent instanceof SinkOperator sink && sink.isPublishing() && sinkFilter.test(sink)) {
+            if (dependent instanceof SinkOperator sink && sinkFilter.test(sink)) {
                 viewIds.addAll(sink.getViewIds());
             }
         }

@@ -76,7 +76,7 @@ public final class ViewRewinder {
         return Optional.empty();
     }
 
-    /** Adds deltas in timestamp order. Throws LIMIT_EXCEEDED if too many of the selected rows have changed. */
+    /** Adds deltas, in any order. Throws LIMIT_EXCEEDED if too many of the selected rows have changed. */
     public void addDeltas(List<ViewDelta> deltas) {
         try (RowSelector selector = new RowSelector(
                 earlyFilter, deltas.stream().mapToLong(ViewDelta::rowCount).sum(), pool)) {

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import dev.lockstep.core.ValuePool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,25 +10,34 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorTimer {
     private boolean isEnabled;
     private @Nullable StreamOperator running;
+    private @Nullable HeapGuard heapGuard;
     private long startNanos;
 
     public void enable() {
         isEnabled = true;
     }
 
+    /** Also attributes the heap allocations to the running operator, whose large values can fill the heap in one chunk. */
+    public void setHeapGuard(HeapGuard guard, ValuePool pool) {
+        heapGuard = guard;
+        pool.setLargeValueListener(() -> guard.chargeAllocations(running));
+    }
+
     /** Makes {@code next} the running operator and returns the previous one; null stands for none. */
     @Nullable
     StreamOperator switchTo(@Nullable StreamOperator next) {
-        if (!isEnabled) {
-            return null;
-        }
         StreamOperator previous = running;
-        long nowNanos = System.nanoTime();
-        if (previous != null) {
-            previous.addSelfNanos(nowNanos - startNanos);
-        }
         running = next;
-        startNanos = nowNanos;
+        if (heapGuard != null) {
+            heapGuard.chargeAllocations(previous);
+        }
+        if (isEnabled) {
+            long nowNanos = System.nanoTime();
+            if (previous != null) {
+                previous.addSelfNanos(nowNanos - startNanos);
+            }
+            startNanos = nowNanos;
+        }
         return previous;
     }
 }

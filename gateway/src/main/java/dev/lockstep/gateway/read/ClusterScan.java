@@ -32,16 +32,22 @@ public final class ClusterScan implements RowScan {
     public CompletableFuture<Result> fetchPages() {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
             CompletableFuture<Result> result = scan == null ? startScan() : scan.fetchPages();
-            return result.exceptionally(failure -> {
-                LockstepException cause = LockstepException.from(failure);
-                throw cause.getCode() != ErrorCode.CURSOR_EXPIRED
-                        ? cause
-                        : LockstepException.format(
-                                ErrorCode.TIMESTAMP_COMPACTED,
-                                "timestamp=%d is older than what is kept",
-                                request.timestamp());
-            });
+            return result.exceptionallyCompose(failure -> explainFailure(LockstepException.from(failure)));
         });
+    }
+
+    /** Workers that replay the log without a dropped view report it as having exceeded a limit. */
+    private CompletableFuture<Result> explainFailure(LockstepException failure) {
+        return switch (failure.getCode()) {
+            case CURSOR_EXPIRED ->
+                throw LockstepException.format(
+                        ErrorCode.TIMESTAMP_COMPACTED, "timestamp=%d is older than what is kept", request.timestamp());
+            case LIMIT_EXCEEDED ->
+                viewStates
+                        .checkNotDropped(request.relationId())
+                        .thenCompose(_ -> CompletableFuture.failedFuture(failure));
+            default -> throw failure;
+        };
     }
 
     private CompletableFuture<Result> startScan() {

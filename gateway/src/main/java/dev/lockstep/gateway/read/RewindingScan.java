@@ -2,7 +2,6 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ViewRewinder;
@@ -11,10 +10,11 @@ import dev.lockstep.query.RowScan;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import java.util.ArrayList;
+import dev.lockstep.worker.rpc.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Reads a view at a past timestamp by subtracting its feed history from a later one. Confined to the event loop. */
@@ -22,16 +22,26 @@ final class RewindingScan implements RowScan {
     /** Decoding this much holds the event loop for a few milliseconds. */
     private static final int HISTORY_PAGE_BYTES = 256 << 10;
 
+    /** Each read of stored history takes several round trips, so this many intervals are read at once. */
+    private static final int INTERVAL_COUNT = 16;
+
+    private static final long MIN_INTERVAL_MILLIS = 1_000;
     private static final int HEAP_SHARE_DIVISOR = 16;
+
+    /** The timestamps after {@code cursor} and up to {@code endTimestamp}, whose deltas are still to be added. */
+    private record Interval(long cursor, long endTimestamp) {
+        boolean hasRemaining() {
+            return cursor < endTimestamp;
+        }
+    }
 
     private final WorkerClient workers;
     private final CatalogView view;
-    private final long laterTimestamp;
     private final ViewRewinder rewinder;
     private final ViewSelection selection;
     private final RowScan laterScan;
 
-    private long historyCursor;
+    private List<Interval> intervals;
     private boolean isLaterScanComplete;
 
     /** {@code scanOpener} opens a scan of the live shards, which must be able to read {@code laterTimestamp}. */
@@ -43,7 +53,6 @@ final class RewindingScan implements RowScan {
             Function<ReadRequest, RowScan> scanOpener) {
         this.workers = workers;
         this.view = view;
-        this.laterTimestamp = laterTimestamp;
         this.rewinder =
                 new ViewRewinder(request, view.columns(), Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
         this.selection = rewinder.findKeyHashes()
@@ -52,15 +61,24 @@ final class RewindingScan implements RowScan {
                         .build())
                 .orElseGet(() -> ViewSelection.ofViews(List.of(view.id())));
         this.laterScan = scanOpener.apply(rewinder.getLaterRequest(laterTimestamp));
-        this.historyCursor = request.timestamp();
+        long lengthMillis = laterTimestamp - request.timestamp();
+        long stepMillis = Math.max(MIN_INTERVAL_MILLIS, Math.ceilDiv(lengthMillis, INTERVAL_COUNT));
+        this.intervals = LongStream.iterate(
+                        request.timestamp(), start -> start < laterTimestamp, start -> start + stepMillis)
+                .mapToObj(start -> new Interval(start, Math.min(start + stepMillis, laterTimestamp)))
+                .toList();
     }
 
     /** Each call does a bounded amount of work, and returns no pages until the history has been read. */
     @Override
     public CompletableFuture<Result> fetchPages() {
-        if (historyCursor < laterTimestamp) {
-            return workers.readStoredHistory(selection, historyCursor, HISTORY_PAGE_BYTES)
-                    .thenApply(this::addHistory);
+        if (!intervals.isEmpty()) {
+            return Futures.collectAll(intervals.stream().map(this::addHistory).toList())
+                    .thenApply(advanced -> {
+                        intervals =
+                                advanced.stream().filter(Interval::hasRemaining).toList();
+                        return new Result(List.of(), false);
+                    });
         }
         if (!isLaterScanComplete) {
             return laterScan.fetchPages().thenApply(later -> {
@@ -74,17 +92,19 @@ final class RewindingScan implements RowScan {
                 new Result(Stream.ofNullable(removed).toList(), removed == null));
     }
 
-    private Result addHistory(List<CompletedTimestamp> page) {
-        List<ViewDelta> deltas = new ArrayList<>();
-        for (CompletedTimestamp completed : page) {
-            if (completed.timestamp() <= laterTimestamp) {
-                checkNotFailed(completed);
-                deltas.addAll(completed.deltas());
-                historyCursor = completed.timestamp();
-            }
-        }
-        rewinder.addDeltas(deltas);
-        return new Result(List.of(), false);
+    /** Adds the deltas of one page of {@code interval}, and returns the rest of it. */
+    private CompletableFuture<Interval> addHistory(Interval interval) {
+        return workers.readStoredHistory(selection, interval.cursor, HISTORY_PAGE_BYTES)
+                .thenApply(page -> {
+                    List<CompletedTimestamp> included = page.stream()
+                            .filter(completed -> completed.timestamp() <= interval.endTimestamp)
+                            .toList();
+                    included.forEach(this::checkNotFailed);
+                    rewinder.addDeltas(included.stream()
+                            .flatMap(completed -> completed.deltas().stream())
+                            .toList());
+                    return new Interval(page.getLast().timestamp(), interval.endTimestamp);
+                });
     }
 
     /** A view that exceeds a limit loses its rows without a delta. */

@@ -2,6 +2,8 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ReadRouting;
 import dev.lockstep.plan.catalog.Catalog;
@@ -48,13 +50,25 @@ public final class ScanRouter {
         CompletableFuture<ScanResult> result = position != null
                 ? workers.continueScan(position)
                 : workers.startScan(request, findPartitionHash(snapshot.catalog(), request));
-        return result.exceptionally(failure -> {
+        return result.thenApply(ScanRouter::checkNotFailed).exceptionally(failure -> {
             LockstepException cause = LockstepException.from(failure);
             throw cause.getCode() == ErrorCode.TIMESTAMP_COMPACTED && !snapshot.isAsOf()
                     ? new LockstepException(
                             ErrorCode.UNAVAILABLE, cause.getMessage() + "; read again at a new timestamp")
                     : cause;
         });
+    }
+
+    /** A replay may have failed a view at a timestamp that was first published with its rows. */
+    private static ScanResult checkNotFailed(ScanResult result) {
+        for (ReadPage page : result.pages()) {
+            for (ViewError error : page.errors()) {
+                if (error.code() == ErrorCode.LIMIT_EXCEEDED) {
+                    throw new LockstepException(error.code(), error.getMessage());
+                }
+            }
+        }
+        return result;
     }
 
     /** Another plan may partition a view differently, so a lookup is routed only if this catalog's plan is active. */

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
@@ -40,6 +41,12 @@ public final class ViewStates {
                 .thenCompose(_ -> getState(timestamp))
                 .thenCompose(state -> catalogs.isCreated(viewId, state.activeCatalogVersion())
                         .thenApply(isActive -> new ViewState(isActive, state.findError(viewId))));
+    }
+
+    /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */
+    CompletableFuture<CatalogRelation> checkNotDropped(int viewId) {
+        return catalogs.acquireStrictSnapshot()
+                .thenApply(snapshot -> snapshot.catalog().getRelation(viewId));
     }
 
     /** Returns the last timestamp at which a view that is in error at timestamp was not. */

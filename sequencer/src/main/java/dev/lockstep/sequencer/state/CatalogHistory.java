@@ -5,7 +5,9 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.state.SnapshotPart.CatalogVersion;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,18 @@ public final class CatalogHistory {
             throw LockstepException.format(ErrorCode.TIMESTAMP_COMPACTED, "catalogVersion=%d is not retained", version);
         }
         return stored == null ? StoredCatalog.INITIAL : stored.catalog();
+    }
+
+    /** Returns the retained versions from the one that was current at {@code timestamp} on, oldest first. */
+    public List<StoredCatalog> getCatalogsFrom(long timestamp) {
+        List<StoredCatalog> catalogs = new ArrayList<>();
+        for (CatalogVersion version : versions.values()) {
+            if (version.catalog().timestamp() <= timestamp) {
+                catalogs.clear();
+            }
+            catalogs.add(version.catalog());
+        }
+        return catalogs;
     }
 
     /** Returns the timestamp at which {@code change} took effect, or null if it has not. */

@@ -21,9 +21,11 @@ import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
+import dev.lockstep.worker.topology.ViewFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
@@ -63,6 +65,7 @@ public final class WorkerCoordinator {
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
     private final Rescaler rescaler;
+    private final DroppedViews droppedViews;
     private final CheckpointRetention retention = new CheckpointRetention();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
@@ -80,6 +83,7 @@ public final class WorkerCoordinator {
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
         this.rescaler = new Rescaler(
                 environment.getClock(), health, configuration.replicaCount(), sequencer::getCatalogTimestamp);
+        this.droppedViews = new DroppedViews(environment.getClock(), health, sequencer, configuration.failureTimeout());
         registerHandlers();
         environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);
     }
@@ -200,7 +204,18 @@ public final class WorkerCoordinator {
 
     private Topology maintainLayouts(Layout serving) {
         if (GroupRepair.hasLostGroup(serving, health, topology.checkpoint())) {
-            return rollBack(topology, "a replica group has lost its state");
+            List<ViewFailure> failures = health.getReplicas(serving)
+                    .map(ReplicaStatus::viewFailure)
+                    .filter(Objects::nonNull)
+                    .toList();
+            return rollBack(
+                    topology.withViewFailures(failures), "a replica group has stopped, with viewFailures=" + failures);
+        }
+        ViewFailure blocking = droppedViews.findBlockingViews(topology, serving);
+        if (blocking != null) {
+            return rollBack(
+                    topology.withViewFailures(List.of(blocking)),
+                    "the dropped viewIds=%s may stall them".formatted(blocking.viewIds()));
         }
         Layout repaired = GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount());
         if (!repaired.equals(serving)) {
@@ -210,6 +225,11 @@ public final class WorkerCoordinator {
         if (shrunk != null) {
             return rollBack(topology, shrunk, "a replica group has no live worker");
         }
+        return maintainRunningLayouts(serving);
+    }
+
+    /** Advances a rescaling, forgets drained workers that have stopped, and starts checkpoints. */
+    private Topology maintainRunningLayouts(Layout serving) {
         Topology next = rescaler.advanceRescaling(topology, serving);
         for (Address worker : topology.drainingWorkers()) {
             if (health.isDead(worker) && serving.findGroup(worker) < 0) {

@@ -7,7 +7,9 @@ import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.dataflow.StepInput;
+import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.runtime.HeapGuard;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.PartQueue;
@@ -17,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -41,6 +44,8 @@ public final class ShardThread {
     private final Environment environment;
     private final Executor executor;
     private final ShardConfiguration configuration;
+    private final HeapGuard heapGuard;
+    private final BiConsumer<Set<Integer>, String> exhaustionListener;
     private volatile boolean isStepWaiting;
     private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
@@ -66,7 +71,15 @@ public final class ShardThread {
     /** A step's output, and the catalog that is active after it. */
     public record FinishedStep(StepOutput output, Catalog catalog, boolean isBackfilling) {}
 
-    public ShardThread(Environment environment, Executor executor, ShardConfiguration configuration) {
+    /** {@code exhaustionListener} gets the views for which {@code heapGuard} has stopped this thread, and the reason. */
+    public ShardThread(
+            Environment environment,
+            Executor executor,
+            ShardConfiguration configuration,
+            HeapGuard heapGuard,
+            BiConsumer<Set<Integer>, String> exhaustionListener) {
+        this.heapGuard = heapGuard;
+        this.exhaustionListener = exhaustionListener;
         this.environment = environment;
         this.executor = executor;
         this.configuration = configuration;
@@ -103,6 +116,7 @@ public final class ShardThread {
                 () -> {
                     shard = restorer == null ? new Shard(configuration) : restorer.finish();
                     deferredParts = restorer == null ? deferredParts : restorer.getDeferredParts();
+                    shard.setHeapGuard(heapGuard);
                     restorer = null;
                     return Map.entry(shard.getActiveCatalog(), deferredParts.getParts());
                 },
@@ -193,6 +207,7 @@ public final class ShardThread {
 
     /** Frees the state from the calling thread, which is safe only if the shard's thread has stopped. */
     public void freeState() {
+        heapGuard.reset();
         urgentReads.clear();
         otherReads.clear();
         if (restorer != null) {
@@ -234,14 +249,26 @@ public final class ShardThread {
             return;
         }
         isStageWaiting = false;
-        StageResult result = attempt.get();
-        if (result == null) {
-            blockedStage = () -> attemptStage(attempt, receiver);
-        } else {
-            receiver.accept(result);
-            runDeferredOperators();
+        try {
+            StageResult result = attempt.get();
+            if (result == null) {
+                blockedStage = () -> attemptStage(attempt, receiver);
+            } else {
+                receiver.accept(result);
+                runDeferredOperators();
+            }
+        } catch (HeapGuard.HeapExhaustedException exhaustion) {
+            abandonStep(
+                    ViewErrors.findDependentViews(exhaustion.getOperator()), requireNonNull(exhaustion.getMessage()));
         }
         runQueuedReads();
+    }
+
+    /** Frees the heap at once, because the other shards may be about to run out of it. */
+    private void abandonStep(Set<Integer> viewIds, String reason) {
+        isClosed = true;
+        freeState();
+        environment.getScheduler().execute(() -> exhaustionListener.accept(viewIds, reason));
     }
 
     /** Overlaps the work for which no other shard waits with the exchange. */

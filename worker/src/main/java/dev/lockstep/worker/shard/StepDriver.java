@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -151,7 +152,7 @@ public final class StepDriver {
         return activeMicros.get();
     }
 
-    public void startStep(Input input) {
+    public void startStep(Input input, Set<Integer> failedViewIds) {
         checkState(step == null, "a step is in progress");
         Step started = new Step(input.record());
         step = started;
@@ -159,12 +160,12 @@ public final class StepDriver {
             int threadIndex = index;
             threads.get(index)
                     .beginStep(
-                            () -> decodeInput(input, firstShard + threadIndex),
+                            () -> decodeInput(input, firstShard + threadIndex, failedViewIds),
                             result -> started.handleResult(threadIndex, result));
         }
     }
 
-    private static StepInput decodeInput(Input input, int shardIndex) {
+    private static StepInput decodeInput(Input input, int shardIndex, Set<Integer> failedViewIds) {
         List<InputSegment> segments = input.segments().stream()
                 .filter(segment -> segment.shardIndex() == shardIndex)
                 .sorted(Comparator.comparingInt(FetchedSegment::order))
@@ -175,6 +176,9 @@ public final class StepDriver {
                 .toList();
         StoredCatalog catalog = input.record().catalog();
         return new StepInput(
-                input.record().timestamp(), segments, catalog == null ? null : CatalogCodec.decode(catalog.bytes()));
+                input.record().timestamp(),
+                segments,
+                catalog == null ? null : CatalogCodec.decode(catalog.bytes()),
+                failedViewIds);
     }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.worker.status;
 
+import dev.lockstep.worker.topology.ViewFailure;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The progress of one worker in one generation.
  *
@@ -8,6 +11,7 @@ package dev.lockstep.worker.status;
  * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
  * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
+ * @param viewFailure the views that exhausted the heap, if that is why the replica is stale
  */
 public record ReplicaStatus(
         long generation,
@@ -18,14 +22,15 @@ public record ReplicaStatus(
         long activeMicros,
         long checkpointTimestamp,
         boolean isWritingCheckpoint,
-        long catalogChangeTimestamp) {
+        long catalogChangeTimestamp,
+        @Nullable ViewFailure viewFailure) {
     /** A replica goes from restoring to running, and from either to stale. A stale replica is replaced by a new one. */
     public enum Phase {
         /** Loading a checkpoint. */
         RESTORING,
         /** Computing timestamps, possibly behind the others. */
         RUNNING,
-        /** Stopped, because the input or the exchange messages after its completed timestamp are no longer retained. */
+        /** Stopped, because the input or the exchange messages after its completed timestamp are no longer retained, or a view exhausted the heap. */
         STALE
     }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param pending a layout with another group count that is catching up from {@code checkpoint} to take over
  * @param retiring the former serving layout, which runs on until the gateways have switched
  * @param drainingWorkers workers that give up their shards and receive no new ones
+ * @param viewFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
  */
 public record Topology(
         long version,
@@ -27,9 +28,10 @@ public record Topology(
         Checkpoint checkpoint,
         Map<String, HistoryHold> holds,
         Set<Address> drainingWorkers,
-        WithheldSnapshots withheldSnapshots) {
-    public static final Topology INITIAL =
-            new Topology(0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE);
+        WithheldSnapshots withheldSnapshots,
+        List<ViewFailure> viewFailures) {
+    public static final Topology INITIAL = new Topology(
+            0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE, List.of());
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
@@ -42,17 +44,51 @@ public record Topology(
 
     public Topology withVersion(long newVersion) {
         return new Topology(
-                newVersion, serving, pending, retiring, checkpoint, holds, drainingWorkers, withheldSnapshots);
+                newVersion,
+                serving,
+                pending,
+                retiring,
+                checkpoint,
+                holds,
+                drainingWorkers,
+                withheldSnapshots,
+                viewFailures);
     }
 
     public Topology withLayouts(Layout newServing, @Nullable Layout newPending, @Nullable Layout newRetiring) {
         return new Topology(
-                version, newServing, newPending, newRetiring, checkpoint, holds, drainingWorkers, withheldSnapshots);
+                version,
+                newServing,
+                newPending,
+                newRetiring,
+                checkpoint,
+                holds,
+                drainingWorkers,
+                withheldSnapshots,
+                viewFailures);
+    }
+
+    public Topology withViewFailures(List<ViewFailure> added) {
+        List<ViewFailure> failures =
+                Stream.concat(viewFailures.stream(), added.stream()).distinct().toList();
+        return new Topology(
+                version, serving, pending, retiring, checkpoint, holds, drainingWorkers, withheldSnapshots, failures);
     }
 
     public Topology withCheckpoint(Checkpoint newCheckpoint) {
+        List<ViewFailure> failures = viewFailures.stream()
+                .filter(failure -> failure.throughTimestamp() > newCheckpoint.timestamp())
+                .toList();
         return new Topology(
-                version, serving, pending, retiring, newCheckpoint, holds, drainingWorkers, withheldSnapshots);
+                version,
+                serving,
+                pending,
+                retiring,
+                newCheckpoint,
+                holds,
+                drainingWorkers,
+                withheldSnapshots,
+                failures);
     }
 
     /** Sets the hold {@code name}, or removes it if {@code hold} is null. */
@@ -60,7 +96,15 @@ public record Topology(
         Map<String, HistoryHold> newHolds = new TreeMap<>(holds);
         newHolds.compute(name, (_, _) -> hold);
         return new Topology(
-                version, serving, pending, retiring, checkpoint, newHolds, drainingWorkers, withheldSnapshots);
+                version,
+                serving,
+                pending,
+                retiring,
+                checkpoint,
+                newHolds,
+                drainingWorkers,
+                withheldSnapshots,
+                viewFailures);
     }
 
     public Topology withDraining(Address worker, boolean isDraining) {
@@ -70,7 +114,8 @@ public record Topology(
         } else {
             workers.remove(worker);
         }
-        return new Topology(version, serving, pending, retiring, checkpoint, holds, workers, withheldSnapshots);
+        return new Topology(
+                version, serving, pending, retiring, checkpoint, holds, workers, withheldSnapshots, viewFailures);
     }
 
     public Topology withWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
@@ -82,6 +127,7 @@ public record Topology(
                 checkpoint,
                 holds,
                 drainingWorkers,
-                withheldSnapshots.withSnapshot(viewIds, timestamp));
+                withheldSnapshots.withSnapshot(viewIds, timestamp),
+                viewFailures);
     }
 }
