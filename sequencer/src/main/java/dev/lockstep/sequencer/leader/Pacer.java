@@ -114,15 +114,17 @@ final class Pacer {
 
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
     long getDueMillis(boolean hasWork, boolean isCatchingUp) {
-        long minIntervalMillis = isLeavingSlack && !isCatchingUp
-                ? Math.max(
-                        SLACK_INTERVAL_FACTOR * intervalMillis, stepMillis + Math.min(stepMillis / 2, MAX_SLACK_MILLIS))
-                : intervalMillis;
+        long minIntervalMillis = isLeavingSlack && !isCatchingUp ? getSlackIntervalMillis() : intervalMillis;
         long dueMillis =
                 lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
         if (backlogBytesByTimestamp.isEmpty()) {
             return dueMillis;
         }
         return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
+    }
+
+    private long getSlackIntervalMillis() {
+        long slackMillis = Math.max(SLACK_INTERVAL_FACTOR * intervalMillis, stepMillis + stepMillis / 2);
+        return Math.min(slackMillis, Math.max(intervalMillis, stepMillis) + MAX_SLACK_MILLIS);
     }
 }
