@@ -28,8 +28,8 @@ gateway compares and submits again.
 ## Pacing
 
 The first rule kept two timestamps in flight, and issued one every 200 ms regardless while input waited. With steps longer
-than 200 ms that built a backlog of seconds. Now the next timestamp is issued at 75% of the recent step time, and without
-progress only after a stall of 1 s. Age of the published timestamp, in a simulation of 6 workers with a 20 ms interval:
+than 200 ms that built a backlog of seconds. The second issued the next timestamp at 75% of the recent step time, and without
+progress only after a stall of 1 s. The workers now choose that moment; see [scale.md](scale.md#pacing). Age of the published timestamp, in a simulation of 6 workers with a 20 ms interval:
 
 | Mean time of a compute task | Two in flight, p50 / p99 | By step time, p50 / p99 |
 |---|---|---|
