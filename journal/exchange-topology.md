@@ -17,13 +17,22 @@ The treasury plan has five exchanges for each timestamp. Measurements made befor
 | 100 | none | 1 | 198 |
 | 100 | 11 | 2 | 40 |
 | 100 | 5 | 3 | 24 |
+| 100 | 3 | 5 | 20 |
 | 500 | 11 | 3 | 44 |
 | 500 | 5 | 4 | 32 |
+| 500 | 3 | 6 | 24 |
 
 The table is arithmetic. The first version had a limit of 11, on the guess that hops were what mattered; the cost per message
-above says the opposite, so the limit is 5. The two limits were not compared on real machines. Up to 9 groups exchange directly,
-because there the bytes, which each hop forwards again, outweigh the messages. With the limit of 11, the busiest of 1,000
-simulated workers talked to 90 nodes, and a paused root and a killed leaf stalled publication for under 250 ms of simulated time.
+above says the opposite, so the second had 5. Two grids then ran with the engine on 27 groups of one-core machines, one run each:
+
+| Radix | Hops | Messages in one exchange | Step p50 / p99 | Visible p50 / p99 |
+|---|---|---|---|---|
+| 3 | 3 | 12 | 54 / 128 ms | 166 / 342 ms |
+| 7 | 2 | 20 | 68 / 203 ms | 196 / 428 ms, with a paused worker |
+
+That fits 1.1 ms for a hop and 0.33 ms for a message. By that model radix 3 beats 5 at 25, 80 and 430 groups, by 3 to 14%, so it
+is now the only radix. Mixed radices would gain up to 8% more. Up to 9 groups exchange directly, because there the bytes, which
+each hop forwards again, outweigh the messages.
 
 ## Outputs
 

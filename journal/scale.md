@@ -4,8 +4,7 @@
 
 Flat all-to-all exchange had been measured at 167 to 216 ms for each timestamp on 200 one-core machines, against 35 ms
 for a two-hop grid, with three exchanges of empty messages. So the exchange was built as a grid from the start, and
-all-to-all was not tried again with the engine. With 80 groups the grid has 3 hops. The treasury plan has 6 stages, and a
-step at peak takes about 200 to 250 ms, judged from the lag between the latest and the completed timestamp.
+all-to-all was not tried again with the engine. [exchange-topology.md](exchange-topology.md) compares the grids.
 
 ## What broke, in order
 
@@ -18,25 +17,69 @@ it does not charge for CPU time or heap.
 | Leadership changed every few seconds, to term 38, and no traffic passed | Stack samples: the leader was always in `readProducer` | A slow gateway made producers fail over. Each resent segment asked the leader for its history, which decoded whole records. The overload then caused more failovers. | One paged lookup for each reconnect, merged segments, and a silence timeout that adapts |
 | One gateway at 100%, the others idle | CPU by machine | The client sent all 2,000 lookups/s on one connection | Concurrent reads spread over the gateways |
 | 14 of 15 log nodes ran out of heap | A heap histogram: 900 MB of byte arrays and 70,000 queued entries | Gateways caught new subscribers up from history, and each request fanned out to all groups and their blobs | Reads are bounded in bytes and refused beyond that; recent history is served from the workers' memory |
-| One-core gateways fell 40 s behind | CPU at 100%, a third of it in the tunnel; catch-up ran at 5 to 10 MB/s | Every gateway decodes the deltas of nearly all views | Relayed deltas are sent once instead of twice. That was not enough, and the measured runs use 4 gateways with 8 cores. |
+| One-core gateways fell 40 s behind | CPU at 100%, a third of it in the tunnel; catch-up ran at 5 to 10 MB/s | Every gateway decodes the deltas of nearly all views | Relayed deltas are sent once instead of twice. That was not enough, until the workers filtered the deltas for each gateway. |
 | With 33 log nodes, gateways and workers halted within a minute | The stack trace in a gateway's log | The ranking of log nodes sorted by a key that read the clock; the sort checks its comparator only from 32 elements | A partition instead of a sort |
 
 The benchmark itself changed once: subscribers first connected under full load, which mixed a snapshot storm into the
 warm-up and never finished at this size. They now connect during a pause, and `--snapshots-at` measures the storm. That
 storm has not been shown to pass on this cluster.
 
-## Result
+With those fixes, 160 workers and 4 gateways of 8 cores sustained the peak at p50 381 ms and p99 2,150 ms.
 
-[docs/scaling.md](../docs/scaling.md) has the figures. The cluster sustains the rate with right answers, and misses the
-latency goal by a factor of 4. A pause is masked, but the catch-up after it is not.
+## The tail
 
-## What to try next
+A trace of every step on every worker (`StepDriver`'s debug log) showed where the time went. The test cluster had a third of
+the size and of the load: 54 workers, 5 log nodes and 3 sequencers with one core each, and one gateway with 6.
 
-1. Give each view to a subset of the gateways, or filter large views on the workers, so that a gateway's work follows its
-   subscribers rather than the whole output.
-2. Pipeline timestamps through the stages. A worker was about 45% idle, waiting on about 15 hops in a row.
-3. Throttle a resumed replica's catch-up, which competes with its neighbors' live messages.
-4. The acknowledgment's p99 is 1.6 s, most of the tail. Its cause was not profiled.
+| Finding | Change |
+|---|---|
+| Every 15 s, input reads took up to 400 ms. All groups uploaded their checkpoints and history at once, at 48 MB/s each. | The groups start one after another. Later they also got a shared rate, because all 79 compact in the same checkpoint. |
+| Timestamps alternated between long and short, and the long ones had exactly 1,024 entries: 16 producers' full windows. | [Pacing](#pacing) by the workers. Producers space their segments, so a timestamp has about 120 entries instead of 240. |
+| The JIT compiler was 31% of a worker's JVM two minutes after the start, at the priority of the step. | Compiler threads run at nice 10. |
+| Young collections took 7 / 31 / 61 ms at p50 / p90 / p99, probably from promoting into untouched pages. | A resident heap: 8 / 13 / 32 ms. |
+
+Together they took p50 from 208 to 166 ms, p99 from 1,094 to 342 ms, and the step from 66 to 54 ms. That is one run each, and
+the second also had the log's direct I/O. The changes were not measured one by one, because a run costs 4 core-hours. A pause of
+15 s and the catch-up after it then no longer showed in the latency.
+
+## Pacing
+
+The leader used to issue the next timestamp at 75% of the recent step time. That estimate included the wait for input, which
+varies most, so it often fired while the step had not begun; then it fired late. Now the workers report when the step's first
+exchange has ended, which proves that every group has its input, and delay that report by the rest of the step less the time that
+a report needs to bring the next input. It replaces the report at the end of a step, so the leader gets no more messages.
+
+A wrong guess: when 1,000 simulated nodes published timestamps 604 ms old, a new, longer idle interval was blamed and removed. The cause
+was the slack for recovering replicas, three times that test's interval of 200 ms. It is now at most 100 ms. The idle interval
+stays at 100 ms, so an idle cluster of one-core machines still uses half of its cores.
+
+## Where a transaction's time goes on 200 machines
+
+| Part | Median | Floor |
+|---|---|---|
+| Waiting for the next timestamp | 61 ms, half of their spacing | Half a step |
+| From the timestamp to the start of its step: commit, two levels of the tree, input reads | 44 ms | About 10 ms, for 5 round trips |
+| 5 exchanges of 4 hops | 96 ms, or 4.8 ms a hop | 22 ms: a hop of empty messages took 1.1 ms at best |
+| 6 stages | 7 ms | |
+| The rest: producer, log write, output tree, gateway, client | About 100 ms, by subtraction | |
+
+A worker uses 15% of its core in the event loop, 12% in the tunnel, 8% in the compiler and 6% in operators. The exchanges are slow
+because each waits for the slowest of 79 groups: in each stage, the slowest group's faster replica took 4 to 6 ms against a median
+of 1 to 2.5 ms, and it was a different group each time. The hosts withhold more than 8% of the core from a tenth of the machines, and
+up to half. At the same load for each worker, a hop took 2.5 ms on 54 workers.
+
+Latency also falls for five minutes after a start, as the compiler finishes: three runs in a row had medians of 314, 276 and 258 ms.
+
+### Rejected on paper
+
+- **Pipelining every stage**, with one exchange that carries stage `k` of timestamp `t - k`. Timestamps would be five times as
+  frequent for the same messages, but each tick would pay every stage's fixed cost: about 33 ms, so 165 ms and a wait of 16 ms,
+  against 109 and 61 ms now.
+- **Routing the next timestamp early** takes one exchange out of the cycle, which shortens the mean wait by 10 ms. It needs a
+  second exchange in progress and a shard that routes during a step, on cores that are already half busy.
+- **Gathering late stages at a few groups** needs a quarter of the messages, but puts 64 sends and receives in a row on those
+  groups, against 32 in the grid.
+- **Sending to one replica only** halves the messages, and gives up the faster of two at every hop.
 
 ## Recovery against the length of the history
 
