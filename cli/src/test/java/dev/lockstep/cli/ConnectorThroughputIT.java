@@ -2,6 +2,7 @@ package dev.lockstep.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.server.local.Signals;
 import dev.lockstep.testing.PostgresServer;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,7 +94,7 @@ final class ConnectorThroughputIT {
         postgres.waitForRows("SELECT state FROM pg_stat_replication", List.of("streaming"));
         String senderPid =
                 postgres.queryRows("SELECT pid FROM pg_stat_replication").getFirst();
-        RunningCluster.signalProcess("STOP", senderPid);
+        Signals.sendSignal("STOP", List.of(senderPid));
         try {
             postgres.execute("""
                     DO $$ DECLARE first_id int; BEGIN FOR i IN 1..%d LOOP
@@ -102,11 +103,11 @@ final class ConnectorThroughputIT {
                     END LOOP; END $$""".formatted(TRANSACTION_COUNT, ROW_COUNT - 4));
             List<String> finalTotal = postgres.queryRows(TOTAL_QUERY);
             printRate("PostgreSQL source: transactions of 4 updates", TRANSACTION_COUNT, () -> {
-                RunningCluster.signalProcess("CONT", senderPid);
+                Signals.sendSignal("CONT", List.of(senderPid));
                 lockstep.waitForRows("SELECT * FROM total", finalTotal);
             });
         } finally {
-            RunningCluster.signalProcess("CONT", senderPid);
+            Signals.sendSignal("CONT", List.of(senderPid));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.cli;
 
 import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
+import static dev.lockstep.server.local.Signals.sendSignal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,10 +68,10 @@ final class LocalClusterIT {
                 .containsExactlyInAnyOrder(0, 0, 1, 1);
 
         String pid = listNodes("worker").getFirst().get("pid").asText();
-        sendSignal("STOP", pid);
+        sendSignal("STOP", List.of(pid));
         execute(0, "INSERT INTO entries VALUES (1, 1.25), (2, 2), (3, 4)");
         assertThat(queryTotal(1)).isEqualTo("7.25");
-        sendSignal("CONT", pid);
+        sendSignal("CONT", List.of(pid));
 
         runClusterCommand("drain worker-3");
         assertThat(listNodes("worker")).hasSize(3);
@@ -168,9 +169,5 @@ final class LocalClusterIT {
                 "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()),
                 credentials[0],
                 credentials[1]);
-    }
-
-    private static void sendSignal(String signalName, String pid) throws IOException, InterruptedException {
-        LockstepCommand.runProgram(List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pid));
     }
 }

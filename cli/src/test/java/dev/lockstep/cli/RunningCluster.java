@@ -3,6 +3,7 @@ package dev.lockstep.cli;
 import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.server.local.Signals;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -59,11 +60,7 @@ final class RunningCluster {
                 .filter(id -> !id.equals(nodeId) && (id.equals(queriedGatewayId) || nodeId.equals(queriedGatewayId)))
                 .findFirst()
                 .orElseThrow();
-        signalProcess(signalName, nodesById.get(nodeId).get("pid").asText());
-    }
-
-    static void signalProcess(String signalName, String pid) throws IOException, InterruptedException {
-        LockstepCommand.runProgram(List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pid));
+        Signals.sendSignal(signalName, List.of(nodesById.get(nodeId).get("pid").asText()));
     }
 
     Database getDatabase() {

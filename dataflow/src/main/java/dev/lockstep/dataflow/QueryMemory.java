@@ -1,9 +1,8 @@
 package dev.lockstep.dataflow;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import java.lang.management.ManagementFactory;
+import dev.lockstep.core.Machine;
 import java.lang.ref.Cleaner;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -13,9 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class QueryMemory {
     /** A third of the heap, and an eighth of the machine's memory for native state. */
-    public static final QueryMemory PROCESS = new QueryMemory(
-            Runtime.getRuntime().maxMemory() / 3,
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 8);
+    public static final QueryMemory PROCESS =
+            new QueryMemory(Runtime.getRuntime().maxMemory() / 3, Machine.getMemoryBytes() / 8);
 
     private static final Cleaner CLEANER = Cleaner.create();
 

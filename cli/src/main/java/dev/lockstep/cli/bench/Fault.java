@@ -1,6 +1,7 @@
 package dev.lockstep.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.lockstep.server.local.Signals.sendSignal;
 
 import dev.lockstep.cli.options.DurationConverter;
 import dev.lockstep.cli.options.LocalClusterOptions;
@@ -9,9 +10,6 @@ import dev.lockstep.server.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -110,14 +108,5 @@ record Fault(Kind kind, String target, Duration offset, Duration length) {
                 .filter(node -> "worker".equals(node.get("role")))
                 .allMatch(node -> "serving".equals(node.get("health")) || "spare".equals(node.get("health"))));
         timer.recordWorkersServing();
-    }
-
-    private static void sendSignal(String signalName, Collection<String> pids)
-            throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signalName));
-        command.addAll(pids);
-        if (new ProcessBuilder(command).start().waitFor() != 0) {
-            throw new IOException("signal %s to pids=%s failed".formatted(signalName, pids));
-        }
     }
 }

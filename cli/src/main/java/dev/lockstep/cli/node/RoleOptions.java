@@ -1,8 +1,8 @@
 package dev.lockstep.cli.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.cli.options.AccessOptions;
 import dev.lockstep.cli.options.SizeConverter;
+import dev.lockstep.core.Machine;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.server.RoleSettings;
@@ -12,7 +12,6 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,10 +133,6 @@ final class RoleOptions {
     }
 
     private long getMemoryBudgetBytes() {
-        return memoryBudgetBytes != null
-                ? memoryBudgetBytes
-                : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                                .getTotalMemorySize()
-                        / 2;
+        return memoryBudgetBytes != null ? memoryBudgetBytes : Machine.getMemoryBytes() / 2;
     }
 }

@@ -1,9 +1,9 @@
 package dev.lockstep.server.local;
 
-import com.sun.management.OperatingSystemMXBean;
+import static dev.lockstep.core.Machine.getMemoryBytes;
+
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalNode.GatewayPorts;
-import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -80,9 +80,5 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
 
     private static int getCoreCount() {
         return Runtime.getRuntime().availableProcessors();
-    }
-
-    private static long getMemoryBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 }

@@ -106,7 +106,7 @@ public final class BindingContext {
             return literal;
         } else if (expression instanceof Failure failure) {
             throw LockstepException.format(
-                    failure.code(), "%s in %s", failure.code().getWireName().replace('_', ' '), clauseName);
+                    failure.code(), "%s in %s", failure.code().getDescription(), clauseName);
         }
         throw SqlErrors.createUnsupported("a non-constant " + clauseName);
     }
