@@ -22,9 +22,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Groups the waiting submissions and catalog changes into timestamps during one term, and commits one at a time. */
 public final class TimestampIssuer {
-    /** Input waits while the retained records are larger, which takes hours without a checkpoint. */
-    private static final long MAX_RETAINED_RECORD_BYTES = 256 << 20;
-
     private record PendingChange(CatalogChange change, CompletableFuture<CatalogChangeResponse> result) {}
 
     private final Environment environment;
@@ -34,6 +31,7 @@ public final class TimestampIssuer {
     private final RecordFollowers followers;
     private final SubmissionQueue submissions;
     private final Pacer pacer;
+    private final RecordBudget budget;
     private final Map<Long, PendingChange> catalogChanges = new LinkedHashMap<>();
     private final int term;
     private boolean isCheckpointRequested;
@@ -56,6 +54,7 @@ public final class TimestampIssuer {
         this.followers = followers;
         this.submissions = new SubmissionQueue(state, environment.getClock());
         this.pacer = pacer;
+        this.budget = new RecordBudget(configuration.retention());
         this.term = replica.getLeaderTerm();
     }
 
@@ -89,16 +88,21 @@ public final class TimestampIssuer {
         if (isCommitting || replica.getLeaderTerm() != term) {
             return;
         }
-        boolean isAdmitting = !pacer.isBacklogFull() && state.getRetainedRecordBytes() < MAX_RETAINED_RECORD_BYTES;
+        long nowMillis = getNowMillis();
+        boolean isWithinBudget = budget.getAdmissionMillis() <= nowMillis;
+        boolean isAdmitting = isWithinBudget
+                && !pacer.isBacklogFull()
+                && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
         boolean hasWork = !catalogChanges.isEmpty() || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
         long dueMillis = pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+        long wakeMillis = isWithinBudget ? dueMillis : Math.min(dueMillis, budget.getAdmissionMillis());
 
-        if (dueMillis <= getNowMillis()) {
+        if (dueMillis <= nowMillis) {
             issueTimestamp(
                     wallMillis, isAdmitting ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of());
-        } else if (dueMillis < timerDueMillis) {
-            setTimer(dueMillis);
+        } else if (wakeMillis < timerDueMillis) {
+            setTimer(wakeMillis);
         }
     }
 
@@ -140,6 +144,7 @@ public final class TimestampIssuer {
         pacer.recordCommit(
                 record.timestamp(),
                 record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum());
+        budget.chargeRecord(state.getNewestRecordBytes(), getNowMillis());
         submissions.completeSubmissions();
         completeCatalogChanges();
         issueWhenDue();

@@ -26,6 +26,7 @@ import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retained timestamp records. They are kept compressed, and without their catalogs' bytes.
@@ -51,6 +52,11 @@ final class RecordLog {
     private long truncatedTimestamp;
     private long sizeBytes;
 
+    /** The record that the leader publishes next, which need not be decompressed for that. */
+    private @Nullable TimestampRecord newestRecord;
+
+    private int newestBytes;
+
     RecordLog(long truncatedTimestamp) {
         this.truncatedTimestamp = truncatedTimestamp;
     }
@@ -62,6 +68,10 @@ final class RecordLog {
 
     long getSizeBytes() {
         return sizeBytes;
+    }
+
+    int getNewestBytes() {
+        return newestBytes;
     }
 
     /** Returns the encoded {@link RecordPage}s. The first may begin with truncated records. */
@@ -91,6 +101,8 @@ final class RecordLog {
         unpagedRecords.add(
                 new StoredRecord(record.timestamp(), uptimeMillis, oldestBlobMillis, ByteBuffer.wrap(compressed)));
         putRecord(unpagedRecords.getLast());
+        newestRecord = record;
+        newestBytes = compressed.length;
         if (unpagedRecords.size() == PAGE_RECORD_COUNT) {
             closePage();
         }
@@ -98,7 +110,7 @@ final class RecordLog {
 
     /** Returns, lazily, the retained records after {@code timestamp}. */
     Iterator<TimestampRecord> readAfter(long timestamp) {
-        return Iterators.transform(records.tailMap(timestamp, false).values().iterator(), RecordLog::decodeRecord);
+        return Iterators.transform(records.tailMap(timestamp, false).values().iterator(), this::decodeRecord);
     }
 
     /** Returns the timestamps of the retained records in {@code span}. */
@@ -169,8 +181,10 @@ final class RecordLog {
         return entriesByProducer;
     }
 
-    private static TimestampRecord decodeRecord(StoredRecord stored) {
-        return CODEC.decode(filterBytes(stored.compressed(), InflaterInputStream::new));
+    private TimestampRecord decodeRecord(StoredRecord stored) {
+        return newestRecord != null && newestRecord.timestamp() == stored.timestamp()
+                ? newestRecord
+                : CODEC.decode(filterBytes(stored.compressed(), InflaterInputStream::new));
     }
 
     private static byte[] filterBytes(ByteBuffer input, UnaryOperator<InputStream> filter) {

@@ -95,6 +95,11 @@ public final class SequencerState implements ReplicatedStateMachine {
         return records.getSizeBytes();
     }
 
+    /** Returns the stored size of the record of the latest timestamp. */
+    public int getNewestRecordBytes() {
+        return records.getNewestBytes();
+    }
+
     public FenceResponse getGarbageFence() {
         long fenceMillis = getGarbageFenceMillis();
         List<BlobId> pinnedBlobs = workerState.liveBlobs().stream()

@@ -1,0 +1,35 @@
+package dev.lockstep.sequencer.leader;
+
+import java.time.Duration;
+
+/**
+ * Limits the rate at which records grow, so that those of one retention period fit into the sequencers' memory.
+ *
+ * <p>Records grow with the number of entries, not of transactions. When hundreds of producers exhaust the budget, their
+ * acknowledgments become slower, so they send fewer and larger segments. Without it, they would fill the limit early and
+ * then wait for minutes.
+ */
+final class RecordBudget {
+    /** Input waits while the retained records are larger, which takes a long outage of the checkpoints. */
+    static final long MAX_RETAINED_BYTES = 256 << 20;
+
+    private static final long BURST_BYTES = MAX_RETAINED_BYTES / 8;
+    private static final long BYTES_PER_RETENTION = MAX_RETAINED_BYTES - 2 * BURST_BYTES;
+
+    private final double millisPerByte;
+    private double admissionMillis = Long.MIN_VALUE;
+
+    RecordBudget(Duration retention) {
+        this.millisPerByte = (double) retention.toMillis() / BYTES_PER_RETENTION;
+    }
+
+    /** Returns the monotonic time from which the next timestamp may have input. */
+    long getAdmissionMillis() {
+        return (long) admissionMillis;
+    }
+
+    void chargeRecord(int sizeBytes, long nowMillis) {
+        admissionMillis =
+                Math.max(admissionMillis, nowMillis - BURST_BYTES * millisPerByte) + sizeBytes * millisPerByte;
+    }
+}
