@@ -24,11 +24,33 @@ under the same view version.
 Waiting for all 3 copies of a checkpoint would stop checkpoints, and so log truncation, while one of three log nodes is
 down. A bulk write waits for the third copy only while that node is responsive, which is still enough for flow control.
 
+Input, history, checkpoints and moved copies have separate files. When history shared files with checkpoints, each released
+checkpoint left files that were mostly garbage, and compaction copied their history. That gain was not measured on a cluster.
+
+Both replicas of a group read a blob from the same node, so replication does not mask a log node's pause. Giving each replica
+another copy was rejected on paper: with 79 groups, some group still meets the paused node through two different blobs in most
+timestamps. Instead a read of input asks a second node after 5 ms plus three times the recent latency, and a silent node is probed
+in the background and not by a real read.
+
 ## Measurements
 
 At 15 MB/s in 190 blobs a second, a log node used 21% of a core: 12% in the disk threads and 10% in the event loop. The
 largest item in the profile is `fdatasync`, at 12% of the samples. With 40 MB/s of bulk writes added, the acknowledgment's
 p99 went from 26 ms to 27-30 ms.
+
+The figures above predate [direct I/O](disk-access.md) and [batching](ingest-cost.md). With those, at 40,000 transactions/s on an
+8-core machine, in two runs:
+
+| Fault | Longest stall |
+|---|---|
+| A log node is paused for 6 s | 61, 54 ms |
+| A log node is slowed for 6 s | 69, 66 ms |
+| A log node is killed, and restarted after 6 s | 78, 84 ms |
+| The sequencer leader is paused for 3 s | 406, 402 ms |
+
+A log node with 184,000 blobs loaded its indexes in 1.4 s, while nine other processes started on the same 8 cores. One whose disk was
+emptied under load had all 2.3 GB back within 30 s of its start, on an overloaded machine. Adding a fourth log node moved 61,000 small
+blobs within 10 s.
 
 ## Failures
 
@@ -40,5 +62,8 @@ p99 went from 26 ms to 27-30 ms.
   was bounded, but not their sum, nor the reads at the disk. Reads now share 48 MB in each lane, wait briefly for it, and are then refused.
 - Repair sent 4 blobs at a time, and so moved only 200 small blobs a second to a busy disk. Sending 2 MB at a time
   put up to 512 reads ahead of the live appends of a slow disk, which one seed in 10,000 caught. A window now has at most 32 blobs.
+- **The drain that never finished** was not slow repair, although two changes above assumed so. `cluster drain` polls by repeating its
+  request, each repetition committed a new view version, and each version restarted the repair on all nodes. Small stores finished
+  between two polls. The clue was a count that stayed at exactly 93,673: the value after the first tick of a new pass.
 - Sequencers started on empty directories form a new cluster, whose garbage fence would have deleted the old cluster's blobs
   after 10 minutes. A log node now records its cluster and refuses another.

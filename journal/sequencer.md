@@ -62,6 +62,24 @@ after the last process starts; 1.9 s if the sequencers come last, and 2.9 s with
 0.01 on a machine with a load average of 80, it took 11 s: 6 s to start the JVMs, 1 s to pass the gate and elect a leader, 3 s to
 restore, and 1 s to replay.
 
+## Snapshots
+
+A snapshot holds ten minutes of records: 47 MB with 16 busy producers. All members take it at the same index, on their event loops,
+and the first version copied it three times. No benchmark was long enough to show that. Two clusters ran side by side for 11 minutes on
+8 cores, at 8,000 transactions/s:
+
+| | Whole state encoded, every 10,000 entries | Pages encoded once, every 3,000 entries |
+|---|---|---|
+| Slowest transaction at the three snapshots | 540, 1,094, 1,218 ms | None stands out; the run's slowest took 237 ms |
+| Leader changes | At the last two snapshots | None |
+
+The producers' index had an entry for each producer and timestamp, which by calculation is 123 MB for 256 producers. It now has one for
+each half second.
+
+MicroRaft applies the log only after an election, in one task. After a restart of all members, each new leader was busy with that for
+longer than its timeout, so all three took a turn. A member now saves its commit index every 32 entries, and folds the committed entries
+into a snapshot before it passes the gate.
+
 ## Failures
 
 - **An unreachable floor.** Two members restarted and took their floor from the third's uncommitted entries. Its file was
@@ -70,5 +88,9 @@ restore, and 1 s to replay.
   were at 6, and each side refused the other forever. One seed in 10,000.
 - **A former leader still serves snapshot chunks,** on which a follower without a leader throws. MicroRaft only logs that,
   so it was found by reading the log of passing seeds.
+- **Split votes.** Followers that start together also time out together, and granted each other's pre-votes. An unrelated change moved
+  one seed of the failover test to 851 ms. A member now ignores the grants of its current round once a member with a longer log, or an
+  equal log and a lower index, has asked too. Over 1,000 seeds with 3 members, p90 went from 564 to 353 ms and the slowest from 852 to 403 ms;
+  with 5 members from 553 to 401 ms and from 755 to 552 ms.
 - **Elections every second** on a machine with a load average of 80. The timeout now doubles with each election beyond the
   third in 30 s.
