@@ -184,6 +184,14 @@ class ViewPlanningTest {
     }
 
     @Test
+    void sumsTheDuplicateKeysOfASemiJoinBeforeTheirExchange() {
+        PhysicalPlan plan = planViews("SELECT region FROM stores WHERE store_id IN (SELECT store_id FROM sales)");
+        assertThat(findOperators(plan, Operator.Combine.class))
+                .filteredOn(Operator.Combine::hashed)
+                .hasSize(1);
+    }
+
+    @Test
     void joinsTheGroupsOfAnAggregateThatAnotherViewNeeds() {
         PhysicalPlan plan = planViews(BY_REGION, "SELECT store_id, sum(amount) FROM sales GROUP BY 1");
 

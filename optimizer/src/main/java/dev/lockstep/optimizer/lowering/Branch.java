@@ -5,6 +5,7 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
@@ -103,6 +104,11 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
                 .removeIf(key -> !columns.contains(key)
                         && !requiredKeys.contains(key)
                         && Scalars.isComputable(key, columns::contains));
+        Set<Expression> keys = Set.copyOf(needs.keys());
+        needs.keys()
+                .removeIf(key -> ErrorChecks.isCheck(key)
+                        && !requiredKeys.contains(key)
+                        && keys.contains(key.children().getFirst()));
         needs.measures()
                 .removeIf(measure -> measure.getExpressions().stream()
                         .allMatch(part -> Scalars.isComputable(part, needs.keys()::contains)));

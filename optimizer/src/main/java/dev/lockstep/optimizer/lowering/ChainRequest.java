@@ -52,11 +52,7 @@ record ChainRequest(
             case RelationNode.Selection selection -> selection.outputs();
             case RelationNode.Aggregation aggregation -> aggregation.listGroupKeys();
         };
-        // A selection that defers errors has its checks among its outputs.
-        List<Expression> checks = target instanceof RelationNode.Aggregation
-                ? ErrorChecks.listChecks(chain, outputs)
-                : chain.defersErrors() ? List.of() : ErrorChecks.listChecks(chain, List.of());
-        List<Expression> predicates = Scalars.concatenate(chain.predicates(), checks);
+        List<Expression> predicates = Scalars.concatenate(chain.predicates(), listChecks(target));
         return new ChainRequest(
                 target,
                 outputs,
@@ -64,6 +60,14 @@ record ChainRequest(
                 predicates.stream().filter(ErrorChecks::isCheck).toList(),
                 chain.temporalFilters(),
                 factorsProducts);
+    }
+
+    /** A selection that defers errors has its checks among its outputs. */
+    private static List<Expression> listChecks(RelationNode.Chained target) {
+        if (target instanceof RelationNode.Aggregation aggregation) {
+            return ErrorChecks.listChecks(target.chain(), aggregation.listGroupKeys());
+        }
+        return target.chain().defersErrors() ? List.of() : ErrorChecks.listChecks(target.chain(), List.of());
     }
 
     /** Returns whether an error in a join key or bound shows only in the group keys of this aggregation. */

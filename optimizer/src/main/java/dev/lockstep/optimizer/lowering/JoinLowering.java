@@ -95,11 +95,14 @@ final class JoinLowering {
                     .toList());
         }
         JoinChain chain = JoinChain.of(step.relation());
+        boolean sendsDuplicates = step.access() == Operator.RightAccess.MULTIMAP
+                && !right.isColocated(step.getRightKeys())
+                && chain.findUniqueKeys(values).isEmpty();
         return right.filter(step.keys().stream()
                         .filter(key -> !key.nullsMatch() && !chain.isNonNull(key.right()))
                         .map(key -> Scalars.createIsNotNull(key.right()))
                         .toList())
-                .combine(values, List.of(), false);
+                .combine(values, List.of(), sendsDuplicates);
     }
 
     /** Returns whether both sides are hashed on the same subset of the keys. */
