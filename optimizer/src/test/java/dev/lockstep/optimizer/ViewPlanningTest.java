@@ -192,6 +192,15 @@ class ViewPlanningTest {
     }
 
     @Test
+    void factorsAnIntegerProductAfterATemporalFilter() {
+        PhysicalPlan plan =
+                planViews("SELECT sum(-store_id * rate) FROM sales JOIN rates USING (currency) WHERE sold_at < now()");
+        assertThat(findNodes(plan, Operator.Join.class))
+                .singleElement()
+                .satisfies(join -> assertThat(join.measureTypes()).containsExactly(DataType.BIGINT));
+    }
+
+    @Test
     void joinsTheGroupsOfAnAggregateThatAnotherViewNeeds() {
         PhysicalPlan plan = planViews(BY_REGION, "SELECT store_id, sum(amount) FROM sales GROUP BY 1");
 

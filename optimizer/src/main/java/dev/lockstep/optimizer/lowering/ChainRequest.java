@@ -246,37 +246,31 @@ record ChainRequest(
         if (!isAggregation()) {
             return;
         }
-        for (MeasureDefinition measure : listMeasures()) {
-            if (!sumsEarly || !openTemporalFilters.isEmpty() || !tryCollectPartialSum(measure, level, addKeys, needs)) {
-                measure.getExpressions().forEach(addKeys);
-            }
-        }
+        listMeasures().forEach(measure -> collectMeasure(measure, level, sumsEarly, needs));
     }
 
-    /** Adds the part of {@code measure} that the sources up to {@code level} can sum, and returns false if there is none. */
-    private boolean tryCollectPartialSum(
-            MeasureDefinition measure, int level, Consumer<Expression> addKeys, Needs needs) {
+    /** Adds the part of {@code measure} that the sources up to {@code level} can sum, and the keys that the rest needs. */
+    private void collectMeasure(MeasureDefinition measure, int level, boolean sumsEarly, Needs needs) {
+        Consumer<Expression> addKeys = expression -> Scalars.collectAvailableParts(expression, level, needs.keys());
         Expression term = measure.term();
         Optional<Factorization> product = Stream.ofNullable(term)
                 .flatMap(this::listFactorizations)
                 .filter(candidate -> Scalars.isAvailable(candidate.base(), level))
                 .findFirst();
-        if (term != null && product.isEmpty()) {
-            return false;
-        }
-        MeasureDefinition partial = new MeasureDefinition(
-                measure.conditions().stream()
-                        .filter(condition -> Scalars.isAvailable(condition, level)
-                                && !openPredicates.contains(condition)
-                                && (term == null || !SumTerm.isSignTest(condition, term)))
-                        .collect(toImmutableSet()),
-                product.map(Factorization::base).orElse(null));
         product.ifPresent(chosen -> chosen.factors().forEach(addKeys));
-        Sets.difference(measure.conditions(), partial.conditions()).forEach(addKeys);
-        if (!partial.isWeight()) {
-            needs.measures().add(partial);
+        MeasureDefinition summed = new MeasureDefinition(
+                measure.conditions(), product.map(Factorization::base).orElse(term));
+        if (sumsEarly && openTemporalFilters.isEmpty() && (term == null || product.isPresent())) {
+            MeasureDefinition partial = summed.retainConditions(condition -> Scalars.isAvailable(condition, level)
+                    && !openPredicates.contains(condition)
+                    && (term == null || !SumTerm.isSignTest(condition, term)));
+            Sets.difference(summed.conditions(), partial.conditions()).forEach(addKeys);
+            if (!partial.isWeight()) {
+                needs.measures().add(partial);
+            }
+        } else {
+            summed.getExpressions().forEach(addKeys);
         }
-        return true;
     }
 
     private Stream<Factorization> listFactorizations(Expression term) {

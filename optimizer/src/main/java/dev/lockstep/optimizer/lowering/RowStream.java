@@ -208,7 +208,12 @@ record RowStream(
         }
         Operator combine = new Operator.Combine(
                 Scalars.mapAll(keys, this::bind),
-                Scalars.mapAll(sums, sum -> requireNonNull(deriveMeasure(sum))),
+                Scalars.mapAll(
+                        sums,
+                        sum -> requireNonNull(
+                                deriveMeasure(sum),
+                                () -> "measure=%s is not derivable from measures=%s and bindings=%s"
+                                        .formatted(sum, measures, bindings.keySet()))),
                 hashed);
         return of(builder, builder.add(combine, filtered.node()), keys, sums);
     }
