@@ -53,4 +53,19 @@ A model that wrote none of them reviewed the changes to the liveness checks. The
 | A cluster with one replica for each group no longer shrinks | Weaker: the workload avoids a real failure | After a drain and an aborted switch, three groups can be left with two usable workers, and the cluster stalls until a worker is added. Fix the coordinator and restore the case. |
 | One rescaling seed instead of two in the quick set | Less coverage | The second seed is back. |
 
-The first four remedies are not done.
+## The remedies
+
+Every run now ends by stopping the DDL and requiring that no rescaling or drain is left, that every quarantine expires, and
+that no worker is idle while a group lacks a replica or another group could be formed. Clusters with one replica shrink again.
+Readers ask for any timestamp of the last 60 s, and a refusal as too old is a violation; before, it was accepted for every
+`AS OF` read, which the review had not noticed. The stricter checks found:
+
+| Bug | Effect | Seeds |
+|---|---|---|
+| A rollback kept the group count, also with fewer workers than groups. | Stall | The removed case |
+| A rescaling needed one group without a dead member, as its fence against catalog changes. | A drain that never ends | 1 in 300 rescaling seeds |
+| Checkpoints were spread over up to 8 s, also when a replica waited for one, so the messages after each were gone again. | A replica that never returns | 1 in 500, with 13 groups |
+| The faster replicas of a pending layout discarded messages that the slower ones needed. | A rescaling that restarts for ever | 1 in 500, with 12 groups |
+| A read of a dropped view reported `limit_exceeded` after a replay without that view. Its scan could also have returned no rows. | Wrong error | 3 in 450, before the change was merged |
+
+The third and fourth need small exchange buffers, which the simulation has in half of its runs.

@@ -53,7 +53,26 @@ bulk files, so compression alone is not enough.
 ## Rescaling
 
 Moving shards one at a time needs a fixed shard count or a protocol for splitting them. A second layout that restores by hash
-range and replays the log needs neither, as its output is the same function of the log. It costs twice the memory and CPU for
-about a minute. Checkpoints pause meanwhile, so that all its replicas start from the same one. Random faults showed that this
+range and replays the log needs neither, as its output is the same function of the log. It costs twice the memory and CPU until
+it has caught up; at first it also waited 65 s for its undo logs to fill (see [as-of-after-restore.md](as-of-after-restore.md)). Checkpoints pause meanwhile, so that all its replicas start from the same one. Random faults showed that this
 kept a stale replica waiting for minutes, so a stale replica now aborts the change. On real processes at scale 0.05, growing
 from one group to two and shrinking again stalled publication for at most 304 ms.
+
+A backfill ends at a timestamp that depends on the shard count, so only one layout may apply a catalog change. The first fence
+was one serving group whose replicas had all confirmed the pending layout, which fails if every group has a dead member. Now
+each catalog change records the topology version at its commit, and a replica waits until it knows that version. For the same
+reason a rollback with too few workers keeps the shard count and merges groups, instead of rescaling.
+
+## Views that exhaust the heap
+
+On a local cluster with heaps of 1 GB, a self-join of 40,000 rows and `repeat(text, 4000)` over 100,000 rows each killed all
+workers within the deterministic limits. Every replay did so again, and a `DROP` did not help, because it comes later in the log.
+
+| Option | Verdict |
+|---|---|
+| Lower deterministic limits | Heaps range from 256 MB to many GB, so a constant either refuses valid views or protects nothing. |
+| Fail the operator when the local heap is full | The replicas would disagree. |
+| Abandon the timestamp, agree on the failure through the coordinator, and roll back | Chosen. It costs one recovery. Allocations are attributed to operators only after a step has allocated 16 MB. |
+| After a `DROP` that the workers do not reach, replay without the view | Also built, for what the first cannot attribute: slow growth, and steps that never end. |
+
+Checking between chunks missed `repeat(text, 100000)`, where one chunk is 2.5 GB, so the value pool also reports large values.

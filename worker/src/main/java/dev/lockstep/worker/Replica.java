@@ -110,6 +110,7 @@ final class Replica {
                 context.coordinator(),
                 new Checkpointer.Source(layout.generation(), groupIndex, threads, history),
                 this::getUploadSchedule);
+        configureExchange();
         LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
         new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore).start();
@@ -170,6 +171,7 @@ final class Replica {
         topology = newTopology;
         layout = newLayout;
         exchange.updateLayout(newLayout);
+        configureExchange();
         records.updateLayout(newLayout);
         if (phase == Phase.RUNNING) {
             configureHistory();
@@ -229,6 +231,11 @@ final class Replica {
         startNextStep();
     }
 
+    /** No client waits for a pending layout, so it waits for its slowest replica, which could not catch up otherwise. */
+    private void configureExchange() {
+        exchange.setAcknowledgmentListener(layout.equals(topology.pending()) ? this::startNextStep : null);
+    }
+
     private void configureHistory() {
         history.setPolicy(RetentionPolicy.of(catalog, topology.holds().values()));
         history.setWriter(isWriter());
@@ -251,7 +258,7 @@ final class Replica {
             return;
         }
         progress.handleInput(next.timestamp(), next.previousTimestamp());
-        if (!driver.isIdle() || isYielding || history.isFull()) {
+        if (!driver.isIdle() || isYielding || history.isFull() || exchange.isFull()) {
             return;
         }
         if (next.catalog() != null || isBackfilling) {
@@ -316,7 +323,7 @@ final class Replica {
     }
 
     private UploadSchedule getUploadSchedule() {
-        return UploadSchedule.forGroup(
+        UploadSchedule schedule = UploadSchedule.forGroup(
                 groupIndex,
                 layout.getGroupCount(),
                 context.sequencers()
@@ -326,6 +333,7 @@ final class Replica {
                         .members()
                         .size(),
                 context.configuration().checkpointBytesPerSecond());
+        return topology.isCheckpointAwaited() ? schedule.withoutDelay() : schedule;
     }
 
     /**

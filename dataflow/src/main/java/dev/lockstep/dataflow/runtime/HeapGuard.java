@@ -16,11 +16,18 @@ public final class HeapGuard {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final int MIN_HEAP_SHARE_COUNT = 8;
 
+    /** Until a step has allocated this much, only every {@link #SAMPLING_INTERVAL}th switch pays for a native call. */
+    private static final long UNATTRIBUTED_BYTES = 16 << 20;
+
+    private static final int SAMPLING_INTERVAL = 8;
+
     private final Object2LongOpenHashMap<StreamOperator> bytesByOperator = new Object2LongOpenHashMap<>();
     private final long suspiciousBytes;
     private final long maxPayloadBytes;
 
     private long allocatedBytes;
+    private int switchCount;
+    private boolean isAttributing;
 
     /** Aborts a step. The shard can only be closed afterward. */
     public static final class HeapExhaustedException extends RuntimeException {
@@ -50,6 +57,8 @@ public final class HeapGuard {
     /** Forgets the operators and their allocations, as each step does at its start. */
     public void reset() {
         bytesByOperator.clear();
+        allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+        isAttributing = false;
     }
 
     /** Blames the exchange that has allocated most of them if a stage's payloads are too large to send. */
@@ -68,9 +77,21 @@ public final class HeapGuard {
         }
     }
 
+    /** Called when {@code operator}, or none if it is null, stops running. */
+    void handleSwitch(@Nullable StreamOperator operator) {
+        if (isAttributing || ++switchCount % SAMPLING_INTERVAL == 0) {
+            chargeAllocations(operator);
+        }
+    }
+
     /** Charges the thread's allocations since the last call to {@code operator}, or to none if it is null. */
     void chargeAllocations(@Nullable StreamOperator operator) {
         long addedBytes = THREADS.getCurrentThreadAllocatedBytes() - allocatedBytes;
+        if (!isAttributing) {
+            isAttributing = addedBytes > UNATTRIBUTED_BYTES;
+            allocatedBytes += isAttributing ? addedBytes : 0;
+            return;
+        }
         allocatedBytes += addedBytes;
         if (operator == null || addedBytes == 0) {
             return;

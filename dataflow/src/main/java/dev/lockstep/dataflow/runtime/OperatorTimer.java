@@ -29,7 +29,7 @@ public final class OperatorTimer {
         StreamOperator previous = running;
         running = next;
         if (heapGuard != null) {
-            heapGuard.chargeAllocations(previous);
+            heapGuard.handleSwitch(previous);
         }
         if (isEnabled) {
             long nowNanos = System.nanoTime();

@@ -12,6 +12,10 @@ public record UploadSchedule(Duration startDelay, long bytesPerSecond) {
     private static final int MIN_FULL_RATE_GROUP_COUNT = 4;
     private static final int LOG_NODES_PER_FULL_RATE_GROUP = 2;
 
+    public UploadSchedule withoutDelay() {
+        return new UploadSchedule(Duration.ZERO, bytesPerSecond);
+    }
+
     /** Returns the schedule of a group that alone could upload {@code maxBytesPerSecond}. */
     public static UploadSchedule forGroup(int groupIndex, int groupCount, int logNodeCount, long maxBytesPerSecond) {
         long spreadMillis = Math.min(MAX_SPREAD_MILLIS, MAX_GROUP_SPACING_MILLIS * groupCount);

@@ -68,12 +68,9 @@ final class CheckpointScheduler {
      * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, or at once for a stale
      * replica or a rescaling, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
      */
-    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isRescalingWaiting) {
+    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp) {
         Checkpoint checkpoint = topology.checkpoint();
-        boolean isDue = isRescalingWaiting
-                || clock.getMonotonicMillis() - requestMillis >= intervalMillis
-                || serving.getWorkers().stream()
-                        .anyMatch(worker -> health.needsNewerCheckpoint(serving, worker, checkpoint));
+        boolean isDue = topology.isCheckpointAwaited() || clock.getMonotonicMillis() - requestMillis >= intervalMillis;
         if (!isDue
                 || topology.pending() != null
                 || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {

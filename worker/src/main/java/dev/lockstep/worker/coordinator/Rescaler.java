@@ -115,8 +115,7 @@ final class Rescaler {
                 .mapToLong(ReplicaStatus::catalogChangeTimestamp)
                 .reduce(catalogTimestampSource.getAsLong(), Math::max);
         return (changeTimestamp > 0 && changeTimestamp >= checkpoint.timestamp())
-                || serving.getWorkers().stream()
-                        .anyMatch(worker -> health.needsNewerCheckpoint(serving, worker, checkpoint));
+                || health.hasStaleReplica(serving, checkpoint);
     }
 
     private boolean isRunning(Layout serving) {

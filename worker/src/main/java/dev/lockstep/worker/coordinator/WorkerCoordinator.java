@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
@@ -236,12 +236,10 @@ public final class WorkerCoordinator {
                 next = next.withDraining(worker, false);
             }
         }
+        next = next.withCheckpointAwaited(health.hasStaleReplica(serving, topology.checkpoint())
+                || rescaler.isWaitingForCheckpoint(topology, serving));
         if (next.equals(topology)
-                && checkpoints.startCheckpointIfDue(
-                        topology,
-                        serving,
-                        sequencer.getLatestTimestamp(),
-                        rescaler.isWaitingForCheckpoint(topology, serving))) {
+                && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp())) {
             sequencer.requestCheckpoint();
         }
         return next;

@@ -184,6 +184,10 @@ final class WorkerHealth {
                 && replica.completedTimestamp() >= checkpoint.timestamp();
     }
 
+    boolean hasStaleReplica(Layout layout, Checkpoint checkpoint) {
+        return layout.getWorkers().stream().anyMatch(worker -> needsNewerCheckpoint(layout, worker, checkpoint));
+    }
+
     private boolean isWithinLag(Layout layout, Address worker, long toleranceMillis) {
         ReplicaStatus replica = findReplica(layout, worker);
         return replica != null

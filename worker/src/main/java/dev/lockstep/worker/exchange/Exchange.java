@@ -56,6 +56,7 @@ public final class Exchange {
     private Round lastFinishedRound;
     private long completedTimestamp;
     private int idleTickCount;
+    private @Nullable Runnable acknowledgmentListener;
 
     /** Starts after {@code startTimestamp}, and retains up to {@code retentionBytes} for replicas that lag. */
     public Exchange(Messenger messenger, Layout layout, int groupIndex, long startTimestamp, long retentionBytes) {
@@ -110,12 +111,33 @@ public final class Exchange {
     public void completeTimestamp(long timestamp) {
         completedTimestamp = timestamp;
         links.values().forEach(link -> sendStatus(link, link.getReplicasAtOrAfter(timestamp), false, null));
-        while (getRetainedBytes() > retentionBytes) {
+        while (acknowledgmentListener == null && getRetainedBytes() > retentionBytes) {
             NeighborLink largest =
                     Collections.max(links.values(), Comparator.comparingLong(NeighborLink::getRetainedBytes));
             if (!largest.discardOldestTimestamp(timestamp)) {
                 break;
             }
+        }
+    }
+
+    /**
+     * While {@code listener} is set, no message is discarded before it is acknowledged. The owner instead starts no step
+     * while {@link #isFull}, and {@code listener} runs when that may have ended.
+     */
+    public void setAcknowledgmentListener(@Nullable Runnable listener) {
+        acknowledgmentListener = listener;
+    }
+
+    /** The last timestamp does not count, because only the next one's messages would acknowledge it. */
+    public boolean isFull() {
+        return acknowledgmentListener != null
+                && getRetainedBytes() > retentionBytes
+                && links.values().stream().anyMatch(link -> link.retainsMessagesBefore(completedTimestamp));
+    }
+
+    private void notifyAcknowledgment() {
+        if (acknowledgmentListener != null && transfer == null) {
+            acknowledgmentListener.run();
         }
     }
 
@@ -139,6 +161,7 @@ public final class Exchange {
             finishRoundIfComplete();
             requestSkippedRound(link, message.sourceGroup());
         }
+        notifyAcknowledgment();
     }
 
     /** Connections keep their order, so a message of a later round shows that the awaited one was lost. */
@@ -166,6 +189,7 @@ public final class Exchange {
             if (status.isReplyRequested()) {
                 sendStatus(link, List.of(source), false, null);
             }
+            notifyAcknowledgment();
         }
     }
 
@@ -190,10 +214,10 @@ public final class Exchange {
         return true;
     }
 
-    /** Returns the links that the current round waits for, or all links while nothing has been received. */
+    /** Returns the links that the current round waits for, or all links while nothing has been received or it is full. */
     private Collection<NeighborLink> getAwaitedLinks() {
         if (transfer == null) {
-            return lastFinishedRound.index() == Integer.MAX_VALUE ? links.values() : List.of();
+            return lastFinishedRound.index() == Integer.MAX_VALUE || isFull() ? links.values() : List.of();
         }
         Set<Integer> received = inbox.getOrDefault(transfer.round, Map.of()).keySet();
         return Sets.difference(getNeighbors(transfer.round), received).stream()

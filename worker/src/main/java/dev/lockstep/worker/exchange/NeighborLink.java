@@ -135,9 +135,13 @@ final class NeighborLink {
         return !responsive.isEmpty() && responsive.stream().allMatch(peer -> peer.retainedAfterTimestamp > timestamp);
     }
 
+    boolean retainsMessagesBefore(long timestamp) {
+        return !entries.isEmpty() && entries.firstKey().timestamp() < timestamp;
+    }
+
     /** Discards the oldest timestamp if it is below {@code limitTimestamp}, and returns whether it did. */
     boolean discardOldestTimestamp(long limitTimestamp) {
-        if (entries.isEmpty() || entries.firstKey().timestamp() >= limitTimestamp) {
+        if (!retainsMessagesBefore(limitTimestamp)) {
             return false;
         }
         discardThrough(entries.firstKey().timestamp());

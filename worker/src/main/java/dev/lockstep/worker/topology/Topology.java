@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param retiring the former serving layout, which runs on until the gateways have switched
  * @param drainingWorkers workers that give up their shards and receive no new ones
  * @param viewFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
+ * @param isCheckpointAwaited whether a replica or a rescaling waits for the next checkpoint, which is then not spread out
  */
 public record Topology(
         long version,
@@ -29,9 +30,10 @@ public record Topology(
         Map<String, HistoryHold> holds,
         Set<Address> drainingWorkers,
         WithheldSnapshots withheldSnapshots,
-        List<ViewFailure> viewFailures) {
+        List<ViewFailure> viewFailures,
+        boolean isCheckpointAwaited) {
     public static final Topology INITIAL = new Topology(
-            0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE, List.of());
+            0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE, List.of(), false);
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
@@ -52,7 +54,8 @@ public record Topology(
                 holds,
                 drainingWorkers,
                 withheldSnapshots,
-                viewFailures);
+                viewFailures,
+                isCheckpointAwaited);
     }
 
     public Topology withLayouts(Layout newServing, @Nullable Layout newPending, @Nullable Layout newRetiring) {
@@ -65,14 +68,38 @@ public record Topology(
                 holds,
                 drainingWorkers,
                 withheldSnapshots,
-                viewFailures);
+                viewFailures,
+                isCheckpointAwaited);
     }
 
     public Topology withViewFailures(List<ViewFailure> added) {
         List<ViewFailure> failures =
                 Stream.concat(viewFailures.stream(), added.stream()).distinct().toList();
         return new Topology(
-                version, serving, pending, retiring, checkpoint, holds, drainingWorkers, withheldSnapshots, failures);
+                version,
+                serving,
+                pending,
+                retiring,
+                checkpoint,
+                holds,
+                drainingWorkers,
+                withheldSnapshots,
+                failures,
+                isCheckpointAwaited);
+    }
+
+    public Topology withCheckpointAwaited(boolean isAwaited) {
+        return new Topology(
+                version,
+                serving,
+                pending,
+                retiring,
+                checkpoint,
+                holds,
+                drainingWorkers,
+                withheldSnapshots,
+                viewFailures,
+                isAwaited);
     }
 
     public Topology withCheckpoint(Checkpoint newCheckpoint) {
@@ -88,7 +115,8 @@ public record Topology(
                 holds,
                 drainingWorkers,
                 withheldSnapshots,
-                failures);
+                failures,
+                isCheckpointAwaited);
     }
 
     /** Sets the hold {@code name}, or removes it if {@code hold} is null. */
@@ -104,7 +132,8 @@ public record Topology(
                 newHolds,
                 drainingWorkers,
                 withheldSnapshots,
-                viewFailures);
+                viewFailures,
+                isCheckpointAwaited);
     }
 
     public Topology withDraining(Address worker, boolean isDraining) {
@@ -115,7 +144,16 @@ public record Topology(
             workers.remove(worker);
         }
         return new Topology(
-                version, serving, pending, retiring, checkpoint, holds, workers, withheldSnapshots, viewFailures);
+                version,
+                serving,
+                pending,
+                retiring,
+                checkpoint,
+                holds,
+                workers,
+                withheldSnapshots,
+                viewFailures,
+                isCheckpointAwaited);
     }
 
     public Topology withWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
@@ -128,6 +166,7 @@ public record Topology(
                 holds,
                 drainingWorkers,
                 withheldSnapshots.withSnapshot(viewIds, timestamp),
-                viewFailures);
+                viewFailures,
+                isCheckpointAwaited);
     }
 }
