@@ -58,17 +58,15 @@ public final class LocalCluster {
     public void start(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
             throws IOException, InterruptedException {
         Map<LocalNode, Process> started = new LinkedHashMap<>();
+        LocalSettings settings;
         try (var _ = directory.createAndLock()) {
             ClusterLayout previous = directory.hasLayout() ? directory.readLayout() : ClusterLayout.EMPTY;
             ClusterLayout layout = new LayoutPlanner(previous).extendLayout(nodeCounts, nodeOptions);
             directory.writeLayout(layout);
-            LocalSettings settings = new LocalSettings(directory, layout);
+            settings = new LocalSettings(directory, layout);
             for (LocalNode node : layout.nodes()) {
                 if (getProcess(node).findProcess().isEmpty()) {
-                    started.put(
-                            node,
-                            getProcess(node)
-                                    .start(launcher, settings.getNodeOptions(node), settings.getJavaOptions(node)));
+                    started.put(node, getProcess(node).start(launcher, settings));
                 }
             }
             for (LocalNode node : started.keySet()) {
@@ -80,6 +78,9 @@ public final class LocalCluster {
             }
         }
         waitUntilServing(started);
+        for (Map.Entry<LocalNode, Process> entry : started.entrySet()) {
+            NodeProcess.setSessionNiceness(entry.getValue(), settings.getNiceness(entry.getKey()));
+        }
     }
 
     /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */

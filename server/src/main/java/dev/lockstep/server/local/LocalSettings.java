@@ -22,6 +22,8 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     /** Timestamps otherwise follow each other without a gap, and take all cores of a crowded machine at any load. */
     private static final String CROWDED_TIMESTAMP_INTERVAL = "200ms";
 
+    private static final int CROWDED_WORKER_NICENESS = 10;
+
     Map<String, String> getNodeOptions(LocalNode node) {
         int workerCount = layout.getNodes(NodeRole.WORKER).size();
         Map<String, String> options = new TreeMap<>();
@@ -71,7 +73,16 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS && heapMebibytes == maxHeapMebibytes) {
             return options + " -XX:+UseZGC -Xms1g";
         }
-        return isCrowded() ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+        return isCrowdedWorker(node) ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+    }
+
+    /** Every request passes the few nodes of the other roles, so they must not queue for a core behind the workers. */
+    int getNiceness(LocalNode node) {
+        return isCrowdedWorker(node) ? CROWDED_WORKER_NICENESS : 0;
+    }
+
+    private boolean isCrowdedWorker(LocalNode node) {
+        return isCrowded() && node.role() == NodeRole.WORKER;
     }
 
     private boolean isCrowded() {

@@ -7,13 +7,17 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 
 /** Starts and finds the operating system process of one local node. */
 public record NodeProcess(ClusterDirectory directory, LocalNode node) {
+    /** The kernel refuses an unprivileged user's writes that are less than 100 ms apart. */
+    private static final Duration AUTOGROUP_WRITE_INTERVAL = Duration.ofMillis(110);
+
     /** Returns the running process. A pid that another program has reused does not count. */
     public Optional<ProcessHandle> findProcess() {
         try {
@@ -28,24 +32,48 @@ public record NodeProcess(ClusterDirectory directory, LocalNode node) {
     }
 
     /** Starts {@code lockstep node} in a session of its own, so that it outlives the caller's terminal. */
-    Process start(Path launcher, Map<String, String> options, String javaOptions) throws IOException {
+    Process start(Path launcher, LocalSettings settings) throws IOException {
         Path configurationFile = directory.getConfigurationFile(node);
         Properties properties = new Properties();
-        properties.putAll(options);
+        properties.putAll(settings.getNodeOptions(node));
         try (Writer writer = Files.newBufferedWriter(configurationFile)) {
             properties.store(writer, "Rewritten by each start of the node");
         }
         ProcessBuilder builder = new ProcessBuilder(
-                        "setsid", launcher.toString(), "node", "--config", configurationFile.toString())
+                        "setsid",
+                        "nice",
+                        "-n",
+                        Integer.toString(settings.getNiceness(node)),
+                        launcher.toString(),
+                        "node",
+                        "--config",
+                        configurationFile.toString())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         directory.getLogFile(node).toFile()));
         builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
-        builder.environment().merge("LOCKSTEP_JAVA_OPTIONS", javaOptions, (user, own) -> own + " " + user);
+        builder.environment()
+                .merge("LOCKSTEP_JAVA_OPTIONS", settings.getJavaOptions(node), (user, own) -> own + " " + user);
         Process process = builder.start();
         Files.writeString(directory.getPidFile(node), process.pid() + "\n");
         return process;
+    }
+
+    /**
+     * Linux may schedule each session as a group, whatever the niceness of its threads. This sets the group's niceness, so
+     * call it only once the process has its own session.
+     */
+    static void setSessionNiceness(Process process, int niceness) throws InterruptedException {
+        Path file = Path.of("/proc", Long.toString(process.pid()), "autogroup");
+        for (int attempt = 0; attempt < 2 && niceness != 0 && Files.isWritable(file); attempt++) {
+            try {
+                Files.writeString(file, Integer.toString(niceness), StandardOpenOption.WRITE);
+                return;
+            } catch (IOException _) {
+                Thread.sleep(AUTOGROUP_WRITE_INTERVAL);
+            }
+        }
     }
 
     /** Returns whether a killed process may still hold ports and files. An unreaped one keeps only its main thread. */
