@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.Hashing;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
@@ -77,6 +78,23 @@ public final class Rows {
             weightsByRow.merge(
                     getRow(rowIndex), getWeight(rowIndex), (left, right) -> left + right == 0 ? null : left + right);
         }
+    }
+
+    /**
+     * Returns a hash of the weighted rows that does not depend on their order. The checksums of a feed's snapshot and
+     * deltas add up, with wraparound, to that of the view at the last timestamp, which verifies a copy cheaply.
+     */
+    public long getChecksum() {
+        Decoded rows = decodePages();
+        long checksum = 0;
+        for (int rowIndex = 0; rowIndex < rows.batch().getRowCount(); rowIndex++) {
+            long hash = Hashing.SEED;
+            for (long[] column : rows.batch().getColumns()) {
+                hash = Hashing.combine(hash, rows.pool().hash(column[rowIndex]));
+            }
+            checksum += rows.batch().getWeight(rowIndex) * hash;
+        }
+        return checksum;
     }
 
     private Decoded decodePages() {

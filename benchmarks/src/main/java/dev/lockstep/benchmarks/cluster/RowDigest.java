@@ -10,20 +10,9 @@ record RowDigest(long rowCount, long hash) {
 
     RowDigest addRows(Rows rows) {
         long newRowCount = rowCount;
-        long newHash = hash;
-        int columnCount = rows.getColumns().size();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            long rowHash = Hashing.SEED;
-            for (int column = 0; column < columnCount; column++) {
-                Object value = rows.getValue(row, column);
-                // The 32-bit hash codes of numbers alone collide too easily.
-                rowHash = Hashing.combine(
-                        rowHash, value instanceof Number number ? Double.doubleToLongBits(number.doubleValue()) : 0);
-                rowHash = Hashing.combine(rowHash, Objects.hashCode(value));
-            }
+        for (int row = 0, limit = rows.getRowCount(); row < limit; row++) {
             newRowCount += rows.getWeight(row);
-            newHash += rows.getWeight(row) * rowHash;
         }
-        return new RowDigest(newRowCount, newHash);
+        return new RowDigest(newRowCount, hash + rows.getChecksum());
     }
 }
