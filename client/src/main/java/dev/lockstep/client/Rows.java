@@ -1,11 +1,11 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.Hashing;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import java.util.ArrayList;

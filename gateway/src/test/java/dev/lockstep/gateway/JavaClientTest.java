@@ -115,7 +115,7 @@ class JavaClientTest {
         Map<List<Object>, Long> contents = new ConcurrentHashMap<>();
         List<Long> timestamps = new CopyOnWriteArrayList<>();
         List<CompletableFuture<Commit>> commits = new ArrayList<>();
-AtomicLong checksum = new AtomicLong();
+        AtomicLong checksum = new AtomicLong();
         try (TcpProxy first = new TcpProxy(cluster.servers.get(0).getClientPort());
                 TcpProxy second = new TcpProxy(cluster.servers.get(1).getClientPort());
                 LockstepClient remote = TestCluster.connect(
@@ -123,7 +123,7 @@ AtomicLong checksum = new AtomicLong();
                 Producer producer = remote.createProducer(tableName)) {
             Subscription subscription = remote.subscribe(SubscriptionRequest.of(totalView), event -> {
                 event.getChanges(totalView).applyTo(contents);
-checksum.addAndGet(event.getChanges(totalView).getChecksum());
+                checksum.addAndGet(event.getChanges(totalView).getChecksum());
                 timestamps.add(event.getTimestamp());
             });
             for (TcpProxy proxy : List.of(first, second, first)) {
@@ -142,8 +142,10 @@ checksum.addAndGet(event.getChanges(totalView).getChecksum());
             TestCluster.waitUntil(() -> subscription.getCursor() >= timestamp);
         }
         assertThat(contents).isEqualTo(Map.of(List.of(1L, BigDecimal.valueOf(commits.size(), 2)), 1L));
-        assertThat(checksum).hasValue(client.query("SELECT * FROM " + totalView).getChecksum()).doesNotHaveValue(0);
-assertThat(timestamps).isSorted().doesNotHaveDuplicates();
+        assertThat(checksum)
+                .hasValue(client.query("SELECT * FROM " + totalView).getChecksum())
+                .doesNotHaveValue(0);
+        assertThat(timestamps).isSorted().doesNotHaveDuplicates();
         assertThat(commits.stream().map(CompletableFuture::join))
                 .isSortedAccordingTo(Comparator.comparingLong(Commit::timestamp).thenComparingInt(Commit::index));
     }

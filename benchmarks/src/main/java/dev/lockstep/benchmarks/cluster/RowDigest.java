@@ -1,8 +1,6 @@
 package dev.lockstep.benchmarks.cluster;
 
 import dev.lockstep.client.Rows;
-import dev.lockstep.core.Hashing;
-import java.util.Objects;
 
 /** The row count and an order-independent hash of a multiset of rows, to which deltas can be added. */
 record RowDigest(long rowCount, long hash) {

@@ -29,6 +29,10 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private static final long GUARANTEED_QUEUED_BYTES = 32 << 10;
 
     private static final long SHARED_BUDGET_BYTES = 256 << 20;
+
+    /** The limit for each sink while half of the shared budget is free. It holds a page of history. */
+    private static final long BURST_QUEUED_BYTES = 48 << 20;
+
     private static final int EVENT_OVERHEAD_BYTES = 160;
     private static final int WRITE_BYTES = 64 << 10;
     private static final ThreadLocal<ByteWriter> WRITERS = ThreadLocal.withInitial(ByteWriter::new);
@@ -125,7 +129,8 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private boolean hasCapacity(int divisor) {
         long sizeBytes = queuedBytes.get() * divisor;
         return sizeBytes < GUARANTEED_QUEUED_BYTES
-                || (sizeBytes < MAX_QUEUED_BYTES && sharedQueuedBytes.get() < SHARED_BUDGET_BYTES);
+                || (sizeBytes < MAX_QUEUED_BYTES && sharedQueuedBytes.get() < SHARED_BUDGET_BYTES)
+                || (sizeBytes < BURST_QUEUED_BYTES && sharedQueuedBytes.get() < SHARED_BUDGET_BYTES / 2);
     }
 
     private void enqueueItem(Item item) {

@@ -1,24 +1,15 @@
 package dev.lockstep.gateway.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +26,7 @@ final class Dispatcher {
     /** A reconnection storm is collected until it pauses, so that it shares one pass over history. */
     private static final long GATHER_QUIET_MILLIS = 150;
 
-    private static final long MAX_GATHER_MILLIS = 2000;
+    private static final int BACKLOG_THREAD_COUNT = 8;
 
     private final FeedContext context;
     private final BiConsumer<Subscriber, Runnable> writabilityWaiter;
@@ -52,9 +43,9 @@ final class Dispatcher {
         this.context = context;
         this.writabilityWaiter = writabilityWaiter;
         this.live = createFanOut(0);
-        this.nearBacklog = new Backlog(0, "feed-near", 3);
-        this.gapExecutor = nearBacklog.freeSlots.getFirst().getFirst();
-        this.farBacklog = new Backlog(GATHER_QUIET_MILLIS, "feed-history", 2);
+        this.nearBacklog = new Backlog(context, 0, "feed-near", BACKLOG_THREAD_COUNT);
+        this.farBacklog = new Backlog(context, GATHER_QUIET_MILLIS, "feed-history", BACKLOG_THREAD_COUNT);
+        this.gapExecutor = context.environment().createComputeExecutor("feed-gap");
     }
 
     /** Continues a subscriber's feed from its cursor. */
@@ -68,7 +59,7 @@ final class Dispatcher {
                 || completed.selectionVersion() < live.getSelectionVersion()) {
             // The live stream has skipped something, so its subscribers read that from history.
             if (!live.isEmpty()) {
-                idleGroups.add(new CatchUp(List.of(live), List.of(gapExecutor), () -> {}));
+                idleGroups.add(new CatchUp(live, gapExecutor, () -> {}));
             }
             live = createFanOut(completed.previousTimestamp());
         }
@@ -77,8 +68,14 @@ final class Dispatcher {
         List<CatchUp> groups = List.copyOf(idleGroups);
         idleGroups.clear();
         groups.forEach(CatchUp::advance);
-        nearBacklog.startGroups();
-        farBacklog.startGroups();
+        nearBacklog.startGroups(live.getPosition(), this::startGroup);
+        farBacklog.startGroups(live.getPosition(), this::startGroup);
+    }
+
+    private void startGroup(List<Subscriber> group, Executor executor, Runnable finishHandler) {
+        FanOut fanOut = createFanOut(
+                group.stream().mapToLong(Subscriber::getStartTimestamp).min().orElseThrow());
+        new CatchUp(fanOut, executor, finishHandler).runInBackground(() -> group.forEach(fanOut::addSubscriber));
     }
 
     private FanOut createFanOut(long position) {
@@ -88,150 +85,71 @@ final class Dispatcher {
                         .execute(() -> writabilityWaiter.accept(subscriber, () -> addSubscriber(subscriber))));
     }
 
-    /** Subscribers that wait for one of a fixed number of slots, each of which has two threads. */
-    private final class Backlog {
-        final Deque<List<Executor>> freeSlots = new ArrayDeque<>();
-        final List<Subscriber> waiting = new ArrayList<>();
-        final long quietMillis;
-        long firstArrivalMillis;
-        long lastArrivalMillis;
-
-        Backlog(long quietMillis, String threadName, int slotCount) {
-            this.quietMillis = quietMillis;
-            for (int index = 0; index < slotCount; index++) {
-                freeSlots.add(IntStream.of(2 * index, 2 * index + 1)
-                        .mapToObj(number -> context.environment().createComputeExecutor(threadName + "-" + number))
-                        .toList());
-            }
-        }
-
-        void addSubscriber(Subscriber subscriber) {
-            lastArrivalMillis = context.getMonotonicMillis();
-            firstArrivalMillis = waiting.isEmpty() ? lastArrivalMillis : firstArrivalMillis;
-            waiting.add(subscriber);
-        }
-
-        void startGroups() {
-            long nowMillis = context.getMonotonicMillis();
-            boolean isGathered =
-                    nowMillis - lastArrivalMillis >= quietMillis || nowMillis - firstArrivalMillis >= MAX_GATHER_MILLIS;
-            while (isGathered && !waiting.isEmpty() && !freeSlots.isEmpty()) {
-                List<Executor> slot = freeSlots.remove();
-                List<Subscriber> group = takeGroup();
-                long position = group.stream()
-                        .mapToLong(Subscriber::getStartTimestamp)
-                        .min()
-                        .orElseThrow();
-                // Subscribers that merge timestamps get a fan-out of their own, which applies many timestamps at once.
-                FanOut merging = createFanOut(position);
-                FanOut other = createFanOut(position);
-                new CatchUp(List.of(merging, other), slot, () -> freeSlots.add(slot))
-                        .runInBackground(fanOut -> group.stream()
-                                .filter(subscriber ->
-                                        (subscriber.request.minIntervalMillis() > 0) == (fanOut == merging))
-                                .forEach(fanOut::addSubscriber));
-            }
-        }
-
-        /** Takes the longest-waiting subscriber and all that are within a factor of about two of its lag. */
-        private List<Subscriber> takeGroup() {
-            long lagMillis = getLagMillis(waiting.getFirst());
-            Map<Boolean, List<Subscriber>> partition = waiting.stream()
-                    .collect(Collectors.partitioningBy(subscriber ->
-                            getLagMillis(subscriber) <= 2 * lagMillis && 2 * getLagMillis(subscriber) >= lagMillis));
-            waiting.clear();
-            waiting.addAll(requireNonNull(partition.get(false)));
-            return requireNonNull(partition.get(true));
-        }
-
-        private long getLagMillis(Subscriber subscriber) {
-            return Math.max(RecentHistory.WINDOW_MILLIS, live.getPosition() - subscriber.getStartTimestamp());
-        }
-    }
-
-    /** Fan-outs with one position that share each read of history, on their way to the live position but never past it. */
+    /** A fan-out on its way to the live position, but never past it. */
     private final class CatchUp {
-        private final List<FanOut> fanOuts;
-        private final List<Executor> executors;
+        private final FanOut fanOut;
+        private final Executor executor;
         private final Runnable finishHandler;
+        private final Supplier<ViewSelection> selection;
         private final long startPosition;
         private final long startMillis = context.getMonotonicMillis();
-        private final Supplier<ViewSelection> selection = Suppliers.memoize(() -> Interest.createSelection(
-                getSubscribers().stream().flatMap(subscriber -> subscriber.interests.stream())));
         private long historyBytes;
         private @Nullable CompletableFuture<List<CompletedTimestamp>> prefetchedPage;
 
-        CatchUp(List<FanOut> fanOuts, List<Executor> executors, Runnable finishHandler) {
-            this.fanOuts = fanOuts;
-            this.executors = executors;
+        CatchUp(FanOut fanOut, Executor executor, Runnable finishHandler) {
+            this.fanOut = fanOut;
+            this.executor = executor;
             this.finishHandler = finishHandler;
-            this.startPosition = getPosition();
+            this.selection = Suppliers.memoize(() -> Interest.createSelection(
+                    fanOut.getSubscribers().stream().flatMap(subscriber -> subscriber.interests.stream())));
+            this.startPosition = fanOut.getPosition();
         }
 
-        void runInBackground(Consumer<FanOut> task) {
-            AtomicInteger runningCount = new AtomicInteger(fanOuts.size());
-            for (int index = 0; index < fanOuts.size(); index++) {
-                FanOut fanOut = fanOuts.get(index);
-                executors.get(index).execute(() -> {
-                    task.accept(fanOut);
-                    if (runningCount.decrementAndGet() == 0) {
-                        context.liveExecutor().execute(this::advance);
-                    }
-                });
-            }
+        void runInBackground(Runnable task) {
+            executor.execute(() -> {
+                task.run();
+                context.liveExecutor().execute(this::advance);
+            });
         }
 
         void advance() {
-            if (fanOuts.stream().allMatch(FanOut::isEmpty)) {
+            if (fanOut.isEmpty()) {
                 finishHandler.run();
-            } else if (getPosition() < live.getPosition()) {
+            } else if (fanOut.getPosition() < live.getPosition()) {
                 applyMissingTimestamps();
-            } else if (recentHistory.isLive(getSelectionVersion())) {
+            } else if (recentHistory.isLive(fanOut.getSelectionVersion())) {
                 logCompletion();
-                fanOuts.forEach(live::absorb);
+                live.absorb(fanOut);
                 finishHandler.run();
             } else {
                 idleGroups.add(this);
             }
         }
 
-        private long getPosition() {
-            return fanOuts.getFirst().getPosition();
-        }
-
-        private long getSelectionVersion() {
-            return fanOuts.stream().mapToLong(FanOut::getSelectionVersion).max().orElseThrow();
-        }
-
-        private List<Subscriber> getSubscribers() {
-            return fanOuts.stream()
-                    .flatMap(fanOut -> fanOut.getSubscribers().stream())
-                    .toList();
-        }
-
         private void logCompletion() {
             if (historyBytes > HISTORY_PAGE_BYTES) {
                 LOGGER.info(
                         "Caught up subscriberCount={} over historyMillis={}: sizeBytes={}, durationMillis={}",
-                        getSubscribers().size(),
-                        getPosition() - startPosition,
+                        fanOut.getSubscribers().size(),
+                        fanOut.getPosition() - startPosition,
                         historyBytes,
                         context.getMonotonicMillis() - startMillis);
             }
         }
 
         private void applyMissingTimestamps() {
-            List<CompletedTimestamp> recent = recentHistory.findTimestamps(getPosition(), getSelectionVersion());
+            List<CompletedTimestamp> recent =
+                    recentHistory.findTimestamps(fanOut.getPosition(), fanOut.getSelectionVersion());
             CompletableFuture<List<CompletedTimestamp>> page = prefetchedPage;
             prefetchedPage = null;
             if (recent == null) {
                 context.whenComplete(
-                        page != null ? page : readPage(getPosition()), this::handlePage, this::handleFailure);
+                        page != null ? page : readPage(fanOut.getPosition()), this::handlePage, this::handleFailure);
             } else if (recent.size() <= MAX_INLINE_TIMESTAMP_COUNT) {
-                fanOuts.forEach(fanOut -> fanOut.applyTimestamps(recent, false));
+                fanOut.applyTimestamps(recent, false);
                 advance();
             } else {
-                runInBackground(fanOut -> fanOut.applyTimestamps(recent, false));
+                runInBackground(() -> fanOut.applyTimestamps(recent, false));
             }
         }
 
@@ -253,7 +171,7 @@ final class Dispatcher {
             historyBytes += published.stream()
                     .mapToLong(CompletedTimestamp::getSizeBytes)
                     .sum();
-            runInBackground(fanOut -> fanOut.applyTimestamps(published, false));
+            runInBackground(() -> fanOut.applyTimestamps(published, false));
         }
 
         /** A refusal may concern one view or one cursor only, so each subscriber then finds out for itself. */
@@ -262,7 +180,7 @@ final class Dispatcher {
                 idleGroups.add(this);
                 return;
             }
-            for (Subscriber subscriber : getSubscribers()) {
+            for (Subscriber subscriber : fanOut.getSubscribers()) {
                 context.whenComplete(
                         context.source()
                                 .readHistory(

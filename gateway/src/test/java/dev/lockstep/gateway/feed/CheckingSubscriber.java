@@ -49,8 +49,8 @@ final class CheckingSubscriber {
     void connect() {
         disconnect();
         isWritable = true;
-        feed = hub.openFeed(
-                new FeedRequest("reader", views, cursor, intervalMillis, vouchesForCursor && isResumable), new Sink());
+        FeedRequest request = new FeedRequest("reader", views, cursor, intervalMillis, vouchesForCursor && isResumable);
+        feed = hub.openFeed(request, new Sink(request));
     }
 
     void disconnect() {
@@ -131,6 +131,11 @@ final class CheckingSubscriber {
 
     private final class Sink implements FeedSink {
         private final List<FeedEvent.Part> pendingParts = new ArrayList<>();
+        private final FeedRequest request;
+
+        Sink(FeedRequest request) {
+            this.request = request;
+        }
 
         @Override
         public FeedFormat getFormat() {
@@ -161,7 +166,7 @@ final class CheckingSubscriber {
             failure = cause;
             if (cause.getCode() == ErrorCode.CURSOR_EXPIRED
                     && views.stream().anyMatch(view -> source.isInError(view.id(), cursor))) {
-                assertThat(vouchesForCursor && isResumable)
+                assertThat(request.isCursorResumable())
                         .as("a vouched cursor is never ambiguous")
                         .isFalse();
                 cursor = null;
