@@ -80,3 +80,26 @@ The first 65,536 values of a pool stay separate, because reading a packed value 
 
 Loading both ends of a row in one loop instead of two gained 3 to 10% on a table of 12M rows. Blocks of 512 keys instead
 of 256 gained nothing.
+
+## The prefetch instruction
+
+Java cannot emit one, so batches were prefetched by a loop of loads. A C program measured the alternatives, in nanoseconds per
+random cache line in batches of 256, with huge pages; two runs on a busy machine.
+
+| Array | A loop of loads | Two loads of each line | Prefetch instructions, then the loads | A load inside a loop of 16 more operations |
+|---|---|---|---|---|
+| 32 MB | 9, 12 | 12, 20 | 5, 6 | 35, 54 |
+| 256 MB | 13, 15 | 14, 23 | 7, 8 | 54, 58 |
+| 2 GB | 11, 18 | 25, 29 | 9, 11 | 61, 86 |
+
+A waiting load holds the load queue, so loading both ends of a row cost double even within one line. `Prefetcher` therefore calls
+53 bytes of machine code as a critical foreign function, with the loop of loads as the fallback on other platforms. JNI would
+have needed a native build for each platform. Together with windows of slots that are aligned to one line, and hashing of handles
+without branches, that shortened a treasury step by 7% ([operator-execution.md](operator-execution.md)).
+
+At 4 GB a line costs 15 to 20 ns even so, and its neighbor is then free, which suggests that page walks are the limit. Overlapping one
+batch's prefetches with the previous batch's work gained nothing. Rows inside the hash table were not built: the slots' misses
+are 3% to 6% of a treasury step, and checkpoints, undo entries and spilling all rest on stable row ids.
+
+A table whose key is one integer below 65,536 also remembers its lookups in an array. That took a join with the branches from 25
+to 8 ns per row.

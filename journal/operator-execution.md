@@ -53,8 +53,61 @@ The state of lookup joins was the largest single gain; see [append-only-join-sta
 - **Generated code for every shape.** A view with 1,500 columns exceeded the JVM's 64 KB method limit and made the step
   throw. Rows of more than 64 columns now use generic loops.
 
+## Column loops replace the generated ones
+
+With generated loops a transaction still took 5.8 us against a roofline of 1.28. The largest entries of the profile were the
+generated loops that sum a timestamp's rows (11%) and that combine them (5%): 18 and 9 ns per row, where the same machine
+runs an indexed addition over a column in 0.4 ns, in C. A row loop mispredicts on each new key and each collision, and checks every
+sum for overflow. So both became sequences of short loops over columns, without such branches: `KeyTable` numbers the keys,
+and `Sums` adds with plain longs and repeats a chunk exactly if an operand was large. Three generators and their generic
+twins are gone; only expressions and the consolidation of stored rows are still generated.
+
+Median step of 15,000 transactions, in ms, with scale 1's branches and counterparties but 3M accounts. Three builds ran at once
+on a 4-core virtual machine and exchanged cores twice a second, because one core can be a fifth faster than another for minutes.
+
+| Change | Before | After | Gain |
+|---|---|---|---|
+| The prefetch instruction, and shorter lookups ([keyed-state.md](keyed-state.md)) | 78.7, 76.4, 70.1 | 73.0, 69.6, 68.5 | 7% |
+| Column loops for sums, combines and aggregates, with batched undo entries | 73.0, 69.6, 68.5 | 67.3, 65.1, 64.3 | 7% |
+| Sinks checksum before they divide a chunk and encode without copying; updates are applied by column | 62.5, 64.5, 57.9 | 60.7, 59.1, 54.3 | 6% |
+| The cache of small keys, `DistinctUpdates`, vectorized predicates, aligned small tables | 60.7, 59.1, 54.3 | 56.7, 57.6, 53.9 | 4% |
+| Sorted arrays instead of trees for top-k, at 1,500 transactions per step | 8.67, 8.84 | 8.58, 8.82 | none measurable |
+
+The second and third rows also include other commits of the same hour. Within the fourth, one simultaneous profile gave
+1,560 to 1,388 ns for the joins, 352 to 259 for top-k, and 193 to 226 for the filters. So the vectorized predicates gained
+nothing in filters; they stay because they replaced a generator, and they also serve combines and sinks. In one run each, the
+median step of the auction workload went from 61 to 48 ms, with an unchanged mean, and the inventory's from 164 to 121.
+
+### What the JIT compiler vectorizes
+
+Nanoseconds per word of a cached column of 1,024, on JDK 25 with AVX-512:
+
+| Loop | Time |
+|---|---|
+| A minimum alone, which the checks for errors and handles used | 1.1 |
+| The same test as an OR of shifted words | 0.05 |
+| A minimum and a maximum together | 0.08 |
+| Multiply and shift, as in a hash | 0.11 to 0.14 |
+| A gather by index | 0.33 |
+
+A reduction with a single operation is not vectorized, and nor is a loop over as few as 50 words.
+
+### What gained nothing
+
+- **Chunks of 2,048 or 4,096 rows.** The first two pairs showed 21% and 8%, on fixed cores. With the cores exchanged, 1,024, 2,048
+  and 4,096 were within 1% of each other and 512 was 8% slower.
+- **Huge pages for small tables**: +3% and -3%. **JVM flags** for less inlining, less unrolling or AVX2: equal or up to 18% slower.
+- **Key tables** with 2, 8 or 16 slots per key, with two columns compared per pass, or with a branch for absent keys. Summing large
+  tables at once instead of deferring them was 10% slower.
+- **The column loops, for keys that are nearly all new**: in a microbenchmark they take 7 to 13 ns per row where the generated loop
+  took 5 to 11. They win when keys repeat, with 5 to 9 ns against 9 to 12.
+- **Letting tables take turns by chunk**, so that a posting finds its account's joined row cached, took that join only from 547 to 500 ns,
+  together with the second and third changes above.
+
 ## What remains
 
-The profile is flat: no method has more than 9%, and cache misses in probes and appends are about a quarter. The first
-step that brings traffic to a cold process takes 350-500 ms, to compile its loops. A settlement of 200,000
-rows takes 80-90 ms on 4 threads at scale 0.1, against 45 ms on one for hand-written code.
+The profile is flat. Waiting for prefetches is about 12%, the key tables 16%, appending and consolidating join state 16%, and
+sinks 14%. The rest follows the instruction count, and slows by up to half when another virtual machine uses the same core.
+
+Small steps cost more per transaction, because fewer rows share a group and each operator's code and objects are cold: about 1.5
+times at 1,500 transactions per step. The first step that brings traffic to a cold process compiles its expressions.

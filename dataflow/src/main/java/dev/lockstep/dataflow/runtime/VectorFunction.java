@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path of a simple predicate: comparisons of columns and literals, and logical combinations of them. It computes
- * whole columns in loops that vectorize, which is several times faster than a generated loop over rows. It gives up on a
+ * whole columns in loops that vectorize, and needs no code generation. It gives up on a
  * chunk that has an error in an operand, or a NULL or handle where the operation needs an inline word.
  */
 record VectorFunction(Operation operation, List<VectorFunction> operands, long argument) {

@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts loading many cache lines, so that their misses overlap. A miss inside a loop that also computes costs about 50 ns,
+ * Starts loading many cache lines, so that their misses overlap. A miss inside a loop that also computes costs about 55 ns,
  * in a loop of nothing but loads 13 to 25 ns, and as a prefetch instruction 7 ns; see journal/keyed-state.md.
  *
  * <p>Java has no prefetch instruction, so on x86-64 Linux two loops of machine code are called as foreign functions. Other
@@ -23,6 +23,9 @@ public final class Prefetcher {
     public static final int CACHE_LINE_BYTES = 64;
 
     private static final int MAX_ARRAY_BYTES = 1 << 16;
+
+    /** Lets tests run the other platforms' code. It is slower, so it is off by default. */
+    private static final boolean ALWAYS_LOADS = Boolean.getBoolean("lockstep.prefetchByLoading");
 
     /** The arguments are rdi = addresses, esi = count > 0, and rdx = the offset of each range's last word. */
     private static final String RANGE_LOOP = "488b07" // range: mov rax, [rdi]
@@ -121,7 +124,7 @@ public final class Prefetcher {
     }
 
     private static @Nullable MethodHandle linkLoop(String hexCode, FunctionDescriptor descriptor) {
-        boolean isSupported = Libc.IS_LINUX && "amd64".equals(System.getProperty("os.arch"));
+        boolean isSupported = !ALWAYS_LOADS && Libc.IS_LINUX && "amd64".equals(System.getProperty("os.arch"));
         long address = isSupported ? Libc.mapCode(HexFormat.of().parseHex(hexCode)) : 0;
         return address == 0
                 ? null
