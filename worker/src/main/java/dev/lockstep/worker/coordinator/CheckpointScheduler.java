@@ -68,9 +68,9 @@ final class CheckpointScheduler {
      * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, or at once for a stale
      * replica or a rescaling, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
      */
-    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp) {
+    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isUrgent) {
         Checkpoint checkpoint = topology.checkpoint();
-        boolean isDue = topology.isCheckpointAwaited() || clock.getMonotonicMillis() - requestMillis >= intervalMillis;
+        boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= intervalMillis;
         if (!isDue
                 || topology.pending() != null
                 || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {

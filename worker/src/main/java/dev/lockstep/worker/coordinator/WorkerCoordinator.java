@@ -236,10 +236,12 @@ public final class WorkerCoordinator {
                 next = next.withDraining(worker, false);
             }
         }
-        next = next.withCheckpointAwaited(health.hasStaleReplica(serving, topology.checkpoint())
-                || rescaler.isWaitingForCheckpoint(topology, serving));
+        boolean isUrgent = health.hasStaleReplica(serving, topology.checkpoint())
+                || rescaler.isWaitingForCheckpoint(topology, serving);
+        next = next.withCheckpointAwaited(
+                isUrgent || (topology.isCheckpointAwaited() && health.hasRecoveringReplica(topology)));
         if (next.equals(topology)
-                && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp())) {
+                && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp(), isUrgent)) {
             sequencer.requestCheckpoint();
         }
         return next;

@@ -1,12 +1,14 @@
 package dev.lockstep.worker.topology;
 
 import dev.lockstep.transport.Address;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param retiring the former serving layout, which runs on until the gateways have switched
  * @param drainingWorkers workers that give up their shards and receive no new ones
  * @param viewFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
- * @param isCheckpointAwaited whether a replica or a rescaling waits for the next checkpoint, which is then not spread out
+ * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
+ *     new one and has not caught up yet
  */
 public record Topology(
         long version,
@@ -45,128 +48,82 @@ public record Topology(
     }
 
     public Topology withVersion(long newVersion) {
-        return new Topology(
-                newVersion,
-                serving,
-                pending,
-                retiring,
-                checkpoint,
-                holds,
-                drainingWorkers,
-                withheldSnapshots,
-                viewFailures,
-                isCheckpointAwaited);
+        return copyWith(draft -> draft.version = newVersion);
     }
 
     public Topology withLayouts(Layout newServing, @Nullable Layout newPending, @Nullable Layout newRetiring) {
-        return new Topology(
-                version,
-                newServing,
-                newPending,
-                newRetiring,
-                checkpoint,
-                holds,
-                drainingWorkers,
-                withheldSnapshots,
-                viewFailures,
-                isCheckpointAwaited);
+        return copyWith(draft -> {
+            draft.serving = newServing;
+            draft.pending = newPending;
+            draft.retiring = newRetiring;
+        });
     }
 
     public Topology withViewFailures(List<ViewFailure> added) {
-        List<ViewFailure> failures =
-                Stream.concat(viewFailures.stream(), added.stream()).distinct().toList();
-        return new Topology(
-                version,
-                serving,
-                pending,
-                retiring,
-                checkpoint,
-                holds,
-                drainingWorkers,
-                withheldSnapshots,
-                failures,
-                isCheckpointAwaited);
+        return copyWith(draft -> draft.viewFailures.addAll(added));
     }
 
     public Topology withCheckpointAwaited(boolean isAwaited) {
-        return new Topology(
-                version,
-                serving,
-                pending,
-                retiring,
-                checkpoint,
-                holds,
-                drainingWorkers,
-                withheldSnapshots,
-                viewFailures,
-                isAwaited);
+        return copyWith(draft -> draft.isCheckpointAwaited = isAwaited);
     }
 
     public Topology withCheckpoint(Checkpoint newCheckpoint) {
-        List<ViewFailure> failures = viewFailures.stream()
-                .filter(failure -> failure.throughTimestamp() > newCheckpoint.timestamp())
-                .toList();
-        return new Topology(
-                version,
-                serving,
-                pending,
-                retiring,
-                newCheckpoint,
-                holds,
-                drainingWorkers,
-                withheldSnapshots,
-                failures,
-                isCheckpointAwaited);
+        return copyWith(draft -> {
+            draft.checkpoint = newCheckpoint;
+            draft.viewFailures.removeIf(failure -> failure.throughTimestamp() <= newCheckpoint.timestamp());
+        });
     }
 
     /** Sets the hold {@code name}, or removes it if {@code hold} is null. */
     public Topology withHold(String name, @Nullable HistoryHold hold) {
-        Map<String, HistoryHold> newHolds = new TreeMap<>(holds);
-        newHolds.compute(name, (_, _) -> hold);
-        return new Topology(
-                version,
-                serving,
-                pending,
-                retiring,
-                checkpoint,
-                newHolds,
-                drainingWorkers,
-                withheldSnapshots,
-                viewFailures,
-                isCheckpointAwaited);
+        return copyWith(draft -> draft.holds.compute(name, (_, _) -> hold));
     }
 
     public Topology withDraining(Address worker, boolean isDraining) {
-        Set<Address> workers = new TreeSet<>(drainingWorkers);
-        if (isDraining) {
-            workers.add(worker);
-        } else {
-            workers.remove(worker);
-        }
-        return new Topology(
-                version,
-                serving,
-                pending,
-                retiring,
-                checkpoint,
-                holds,
-                workers,
-                withheldSnapshots,
-                viewFailures,
-                isCheckpointAwaited);
+        return copyWith(
+                isDraining
+                        ? draft -> draft.drainingWorkers.add(worker)
+                        : draft -> draft.drainingWorkers.remove(worker));
     }
 
     public Topology withWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
+        return copyWith(draft -> draft.withheldSnapshots = withheldSnapshots.withSnapshot(viewIds, timestamp));
+    }
+
+    private Topology copyWith(Consumer<Draft> change) {
+        Draft draft = new Draft();
+        change.accept(draft);
         return new Topology(
-                version,
-                serving,
-                pending,
-                retiring,
-                checkpoint,
-                holds,
-                drainingWorkers,
-                withheldSnapshots.withSnapshot(viewIds, timestamp),
-                viewFailures,
-                isCheckpointAwaited);
+                draft.version,
+                draft.serving,
+                draft.pending,
+                draft.retiring,
+                draft.checkpoint,
+                draft.holds,
+                draft.drainingWorkers,
+                draft.withheldSnapshots,
+                List.copyOf(draft.viewFailures),
+                draft.isCheckpointAwaited);
+    }
+
+    /** A mutable copy of the components. */
+    private final class Draft {
+        final Map<String, HistoryHold> holds = new TreeMap<>(holds());
+        final Set<Address> drainingWorkers = new TreeSet<>(drainingWorkers());
+        final Set<ViewFailure> viewFailures = new LinkedHashSet<>(viewFailures());
+        long version = version();
+
+        @Nullable
+        Layout serving = serving();
+
+        @Nullable
+        Layout pending = pending();
+
+        @Nullable
+        Layout retiring = retiring();
+
+        Checkpoint checkpoint = checkpoint();
+        WithheldSnapshots withheldSnapshots = withheldSnapshots();
+        boolean isCheckpointAwaited = isCheckpointAwaited();
     }
 }
