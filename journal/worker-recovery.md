@@ -42,7 +42,7 @@ The same load and machine, without a fault. The tails are mostly that machine's 
   cleared: a whole core in each worker, at a third of the peak load. Stale first pages are now refused, repeated requests share
   an answer, and the scan has a bit filter.
 - **An abandoned checkpoint** makes the next one full: 1.6 GB and 22 s instead of 230 MB and 3 s. It is now written at three
-  times the rate. Tracking changes across an abandoned mark would remove the cost.
+  times the rate. Changes are now tracked across an abandoned mark; see checkpoints.md.
 - **G1.** Gateways paused for 29 ms at the median and up to 210 ms, and four shards a worker did not finish a run. A local
   cluster with cores to spare uses ZGC and six shards; the two changes were not measured separately.
 

@@ -19,7 +19,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times one table on one thread: loading, skewed updates, checkpoints and a restore. Half of the updates are Zipf(1) and
+ * Times one table on one thread: loading, and skewed updates with checkpoint tracking. Half of the updates are Zipf(1) and
  * half are uniform. Arguments: key count, words per row, and optionally a memory budget in MB and a spill directory.
  */
 public final class StateBenchmark {
@@ -27,10 +27,8 @@ public final class StateBenchmark {
     private static final int CHUNK_ROW_COUNT = 500;
     private static final long STEP_MILLIS = 50;
     private static final long PHASE_NANOS = 3_000_000_000L;
-    private static final ShardRange RANGE = new ShardRange(0, 1);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<byte[]> parts = new ArrayList<>();
     private final long[][][] chunks = new long[STEP_ROW_COUNT / CHUNK_ROW_COUNT][1][CHUNK_ROW_COUNT];
     private final int[] rows = new int[CHUNK_ROW_COUNT];
     private final MemoryBudget budget;
@@ -60,14 +58,12 @@ public final class StateBenchmark {
         System.out.printf(
                 "bytes per row: %.1f, spilled: %d MB%n",
                 (double) table.getSizeBytes() / table.getRowCount(), budget.getSpilledBytes() >> 20);
-        CheckpointManifest full = writeCheckpoint("full checkpoint", null);
+        store.markCheckpoint();
         timeUpdates("updates, one key at a time", false);
         timeUpdates("updates, batched", true);
         store.openTable(table.getName(), table.getLayout().withVersioning(true));
         timeUpdates("updates, batched, with undo log", true);
-        CheckpointManifest manifest = writeCheckpoint("incremental checkpoint", full);
         store.close();
-        restore(manifest);
     }
 
     private void loadRows() {
@@ -122,39 +118,6 @@ public final class StateBenchmark {
         return random.nextBoolean()
                 ? ((long) Math.pow(keyCount, random.nextDouble())) * 2_654_435_761L % keyCount
                 : random.nextInt(keyCount);
-    }
-
-    private CheckpointManifest writeCheckpoint(String name, @Nullable CheckpointManifest base) {
-        Histogram sliceNanos = new Histogram(3);
-        List<byte[]> locators = new ArrayList<>();
-        long sizeBytes = 0;
-        long start = System.nanoTime();
-        CheckpointWriter writer = new CheckpointWriter(store, RANGE, base, new byte[0]);
-        for (long sliceStart = start; !writer.isComplete(); sliceStart = System.nanoTime()) {
-            for (byte[] part : writer.writeSlice()) {
-                locators.add(Ints.toByteArray(parts.size()));
-                parts.add(part);
-                sizeBytes += part.length;
-            }
-            sliceNanos.recordValue(System.nanoTime() - sliceStart);
-        }
-        System.out.printf(
-                "%s: %.2f s, %d MB, slice p50 %.2f ms, p99 %.2f ms%n",
-                name,
-                (System.nanoTime() - start) / 1e9,
-                sizeBytes >> 20,
-                sliceNanos.getValueAtPercentile(50) / 1e6,
-                sliceNanos.getValueAtPercentile(99) / 1e6);
-        return writer.finish(locators);
-    }
-
-    private void restore(CheckpointManifest manifest) {
-        long start = System.nanoTime();
-        try (StateStore restored = new StateStore(new ValuePool(), budget)) {
-            CheckpointRestorer restorer = new CheckpointRestorer(restored, RANGE, List.of(manifest));
-            restorer.getParts().forEach(part -> restorer.acceptPart(parts.get(Ints.fromByteArray(part.locator()))));
-            System.out.printf("restore of both: %.2f s%n", (System.nanoTime() - start) / 1e9);
-        }
     }
 
     private static void printSteps(String name, Histogram stepNanos) {
