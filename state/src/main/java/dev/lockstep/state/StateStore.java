@@ -102,9 +102,9 @@ public final class StateStore implements AutoCloseable {
                 free -> free.timestamp() < horizon && free.slice().getAsBoolean());
     }
 
-    /** Returns whether the memory budget has room for more state. */
-    public boolean hasMemoryRoom() {
-        return allocator.hasRoom();
+    /** Returns whether the memory budget has room for {@code sizeBytes} more. */
+    public boolean hasMemoryRoom(long sizeBytes) {
+        return allocator.hasRoom(sizeBytes);
     }
 
     /** See {@link Allocator#rebalance}; {@link #beginStep} does this too. */

@@ -1,22 +1,14 @@
 package dev.lockstep.benchmarks.state;
 
-import com.google.common.primitives.Ints;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
-import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.state.checkpoint.CheckpointRestorer;
-import dev.lockstep.state.checkpoint.CheckpointWriter;
-import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Times one table on one thread: loading, and skewed updates with checkpoint tracking. Half of the updates are Zipf(1) and

@@ -18,11 +18,14 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Applies the row parts of one source shard to the tables of one target shard. */
 final class RowLoader {
+    private static final int INDEX_WORDS_PER_ROW = 2;
+
     private final StateStore store;
     private final ValuePool pool;
     private final ShardRange range;
@@ -55,11 +58,21 @@ final class RowLoader {
                 loadedTables.put(entry.name(), entry);
             }
         }
-        // Other threads then fault the memory in while the parts load. Beyond the budget, a table waits for its turn.
-        for (Table entry : source.tables()) {
-            if (isFirstSource && !entry.isDeltaTable() && store.hasMemoryRoom()) {
-                openRowTable(entry);
-            }
+        if (isFirstSource) {
+            reserveTables(source.tables().stream()
+                    .filter(entry -> !entry.isDeltaTable())
+                    .toList());
+        }
+    }
+
+    /** Lets other threads fault all memory in while the parts load. Beyond the budget, a table waits for its first block. */
+    private void reserveTables(List<Table> entries) {
+        long wordCount = entries.stream()
+                .mapToLong(entry -> (long) scaleRowCount(entry, entry.rowCount())
+                        * (entry.layout().getWidth() + INDEX_WORDS_PER_ROW))
+                .sum();
+        if (store.hasMemoryRoom(wordCount * Long.BYTES)) {
+            entries.forEach(this::openRowTable);
         }
     }
 

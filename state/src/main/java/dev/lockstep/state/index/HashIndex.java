@@ -63,6 +63,7 @@ public final class HashIndex {
     /** Sizes an empty index for {@code entryCount} entries, so that loading them rehashes little. */
     public void reserveEntries(int entryCount) {
         free();
+        regions.recordAccesses(entryCount);
         slotBits = MIN_SLOT_BITS;
         while (slotBits < MAX_SLOT_BITS && getCapacity(0) < entryCount) {
             slotBits++;

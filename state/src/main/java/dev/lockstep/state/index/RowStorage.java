@@ -73,7 +73,7 @@ public final class RowStorage {
 
     /** Commits memory for {@code rowCount} rows, as far as the budget has room. */
     public void reserveRows(int rowCount) {
-        while (capacity < rowCount && allocator.hasRoom()) {
+        while (capacity < rowCount && allocator.hasRoom(Allocator.HUGE_PAGE_BYTES)) {
             grow();
         }
     }

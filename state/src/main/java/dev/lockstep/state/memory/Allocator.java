@@ -79,9 +79,9 @@ public final class Allocator implements AutoCloseable {
         return new RegionSet(placement, residency);
     }
 
-    /** Returns whether another page fits the budget. */
-    public boolean hasRoom() {
-        return budget.hasRoom(Residency.WARM);
+    /** Returns whether {@code sizeBytes} more fit the budget. */
+    public boolean hasRoom(long sizeBytes) {
+        return budget.hasRoom(sizeBytes);
     }
 
     /** Returns whether the caches of spilled rows may grow. */

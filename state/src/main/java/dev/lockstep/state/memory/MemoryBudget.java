@@ -107,9 +107,13 @@ public final class MemoryBudget implements AutoCloseable {
         return residentBytes.get() + Libc.HUGE_PAGE_BYTES < limitBytes - limitBytes / HEADROOM_DIVISOR;
     }
 
+    boolean hasRoom(long sizeBytes) {
+        return sizeBytes <= limitBytes - residentBytes.get();
+    }
+
     /** Returns whether one more huge page may stay in memory. */
     boolean hasRoom(Residency residency) {
-        return residentBytes.get() + Libc.HUGE_PAGE_BYTES <= limitBytes
+        return hasRoom(Libc.HUGE_PAGE_BYTES)
                 && (residency != Residency.COLD || residentColdBytes.get() < limitBytes / COLD_DIVISOR);
     }
 

@@ -18,7 +18,11 @@ final class Placement {
     private static final double DISPLACEMENT_RATIO = 0.5;
 
     private static final long ACCESS_COUNT_PER_HALVING = 1 << 22;
-    private static final int MAX_LOADS_PER_STEP = 2;
+    private static final int MIN_LOAD_LIMIT = 2;
+
+    /** Exchanging two huge pages takes as long as about 200 single reads, so it adds at most a third to their time. */
+    private static final int READS_PER_LOAD = 600;
+
     private static final int MAX_EVICTIONS_PER_STEP = 16;
     private static final Comparator<RegionSet> BY_PAGE_VALUE = Comparator.comparingDouble(RegionSet::getPageValue);
 
@@ -27,6 +31,7 @@ final class Placement {
     private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
     private final ReadBatch readBatch = new ReadBatch();
     private long prefaultCount;
+    private long readCount;
     private boolean hasTriedReader;
     private @Nullable DirectReader reader;
 
@@ -58,6 +63,11 @@ final class Placement {
             reader = budget.tryCreateReader();
         }
         return reader;
+    }
+
+    /** Counts ranges that had to be read from the disk, which speeds up the next {@link #rebalance}. */
+    void recordReads(int count) {
+        readCount += count;
     }
 
     void addSet(RegionSet set) {
@@ -98,10 +108,10 @@ final class Placement {
                 count++) {
             cacheEvictions.remove().run();
         }
-        for (int count = 0; count < MAX_LOADS_PER_STEP && budget.getSpilledBytes() > 0; count++) {
-            findLoadCandidate()
-                    .filter(set -> budget.hasHeadroom() || tryDisplaceFor(set))
-                    .ifPresent(RegionSet::loadPage);
+        long loadLimit = MIN_LOAD_LIMIT + readCount / READS_PER_LOAD;
+        readCount = 0;
+        while (loadLimit > 0 && budget.getSpilledBytes() > 0 && tryLoadPage()) {
+            loadLimit--;
         }
     }
 
@@ -114,10 +124,13 @@ final class Placement {
         }
     }
 
-    private Optional<RegionSet> findLoadCandidate() {
-        return sets.stream()
+    private boolean tryLoadPage() {
+        Optional<RegionSet> candidate = sets.stream()
                 .filter(set -> set.hasSpilled() && set.getResidency() != Residency.COLD && set.getAccessCount() > 0)
-                .max(BY_PAGE_VALUE);
+                .max(BY_PAGE_VALUE)
+                .filter(set -> budget.hasHeadroom() || tryDisplaceFor(set));
+        candidate.ifPresent(RegionSet::loadPage);
+        return candidate.isPresent();
     }
 
     private boolean tryDisplaceFor(RegionSet set) {

@@ -46,6 +46,7 @@ public final class RegionSet {
     /** Starts reading {@code sizeBytes} at each of the first {@code count} addresses, if they seem to need the disk. */
     public void startReads(long[] addresses, int count, long sizeBytes) {
         if (hasSpilled() && count > 0 && readAhead.shouldReadAhead(addresses, count)) {
+            placement.recordReads(count);
             ReadBatch batch = placement.getReadBatch();
             for (int index = 0; index < count; index++) {
                 batch.addRange(addresses[index], sizeBytes);
@@ -65,6 +66,7 @@ public final class RegionSet {
         if (reader == null) {
             startReads(addresses, count, sizeBytes);
         } else if (count > 0 && readAhead.shouldReadAhead(addresses, count)) {
+            placement.recordReads(count);
             reader.readRanges(fileOffsets, addresses, count, sizeBytes);
         }
     }
