@@ -6,7 +6,6 @@ import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
-import dev.lockstep.sequencer.protocol.SequencerProtocol.CatalogRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
@@ -118,12 +117,7 @@ public final class SequencerClient {
 
     /** Reads the newest catalog linearizably. */
     public CompletableFuture<StoredCatalog> getCatalog() {
-        return readFromLeader(SequencerProtocol.GET_CATALOG, new CatalogRequest(null));
-    }
-
-    /** Reads an earlier catalog. Versions that were current within the retention period are kept, and the newest 8. */
-    public CompletableFuture<StoredCatalog> getCatalog(long version) {
-        return readFromLeader(SequencerProtocol.GET_CATALOG, new CatalogRequest(version));
+        return readFromLeader(SequencerProtocol.GET_CATALOG, new Empty());
     }
 
     /**

@@ -187,9 +187,7 @@ public final class SequencerNode {
                         state.getCatalogs().getNewest().version())));
         serve(
                 SequencerProtocol.GET_CATALOG,
-                (leader, request) -> leader.readLinearizably(() -> request.version() == null
-                        ? state.getCatalogs().getNewest()
-                        : state.getCatalogs().getCatalog(request.version())));
+                (leader, _) -> leader.readLinearizably(() -> state.getCatalogs().getNewest()));
         serve(
                 SequencerProtocol.GET_PRODUCER,
                 (leader, request) -> leader.readLinearizably(

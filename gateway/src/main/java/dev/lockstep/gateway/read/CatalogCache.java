@@ -11,8 +11,6 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Scheduler;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -24,9 +22,6 @@ public final class CatalogCache {
     private final SequencerClient sequencer;
     private final Executor decoder;
     private final Consumer<Catalog> listener;
-    /** Ids are assigned in ascending order, so a version's next id says which relations had been created by then. */
-    private final Map<Long, CompletableFuture<Integer>> nextIdsByVersion = new HashMap<>();
-
     private final Scheduler scheduler;
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable CompletableFuture<Catalog> load;
@@ -37,7 +32,6 @@ public final class CatalogCache {
         this.scheduler = environment.getScheduler();
         this.decoder = environment.createComputeExecutor("catalog");
         this.listener = listener;
-        nextIdsByVersion.put(0L, CompletableFuture.completedFuture(catalog.getNextId()));
     }
 
     public Catalog getCatalog() {
@@ -87,16 +81,6 @@ public final class CatalogCache {
                 && (current.definition() == table || current.definition().equals(table));
     }
 
-    /** Returns whether the relation had been created by catalog version. */
-    CompletableFuture<Boolean> isCreated(int relationId, long version) {
-        CompletableFuture<Integer> nextId = nextIdsByVersion.get(version);
-        if (nextId == null || nextId.isCompletedExceptionally()) {
-            nextId = decodeCatalog(sequencer.getCatalog(version)).thenApply(Catalog::getNextId);
-            nextIdsByVersion.put(version, nextId);
-        }
-        return nextId.thenApply(id -> relationId < id);
-    }
-
     private CompletableFuture<Catalog> decodeCatalog(CompletableFuture<StoredCatalog> stored) {
         return stored.thenApplyAsync(
                         value -> value.version() == 0 ? Catalog.EMPTY : CatalogCodec.decode(value.bytes()), decoder)
@@ -105,7 +89,6 @@ public final class CatalogCache {
 
     private Catalog adoptCatalog(Catalog loaded) {
         if (loaded.getVersion() > catalog.getVersion()) {
-            nextIdsByVersion.put(loaded.getVersion(), CompletableFuture.completedFuture(loaded.getNextId()));
             listener.accept(loaded);
             catalog = loaded;
         }

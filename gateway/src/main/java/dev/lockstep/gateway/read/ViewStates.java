@@ -39,8 +39,9 @@ public final class ViewStates {
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenCompose(state -> catalogs.isCreated(viewId, state.activeCatalogVersion())
-                        .thenApply(isActive -> new ViewState(isActive, state.findError(viewId))));
+                .thenApply(state -> new ViewState(
+                        catalogs.getCatalog().getCreationVersion(viewId) <= state.activeCatalogVersion(),
+                        state.findError(viewId)));
     }
 
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */

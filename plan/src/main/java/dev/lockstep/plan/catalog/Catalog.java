@@ -10,6 +10,7 @@ import dev.lockstep.core.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Catalog {
     private final int nextId;
     private final ImmutableMap<Integer, CatalogRelation> relationsById;
     private final ImmutableMap<String, CatalogRelation> relationsByName;
+    private final ImmutableMap<Integer, Long> creationVersionsById;
     private final ImmutableMap<String, CatalogUser> users;
     private final ImmutableMap<String, CatalogConnector> connectors;
     private final byte[] physicalPlan;
@@ -38,6 +40,7 @@ public final class Catalog {
         nextId = builder.nextId;
         relationsById = ImmutableMap.copyOf(builder.relations);
         relationsByName = Maps.uniqueIndex(builder.relations.values(), CatalogRelation::name);
+        creationVersionsById = ImmutableMap.copyOf(builder.creationVersions);
         users = ImmutableMap.copyOf(builder.users);
         connectors = ImmutableMap.copyOf(builder.connectors);
         physicalPlan = builder.physicalPlan;
@@ -50,6 +53,11 @@ public final class Catalog {
     /** Returns the id of the next relation or connector. Ids start at 1. */
     public int getNextId() {
         return nextId;
+    }
+
+    /** Returns the version that created the relation, or 0 if this catalog lacks it. */
+    public long getCreationVersion(int relationId) {
+        return creationVersionsById.getOrDefault(relationId, 0L);
     }
 
     /** Returns the encoded physical plan, which is empty before the first one is set. Callers must not modify it. */
@@ -170,14 +178,17 @@ public final class Catalog {
         return copyToBuilder().setPhysicalPlan(encodedPlan).build();
     }
 
-    /** Returns the same content as another version, so that several changes commit as one. */
+    /** Returns the same content as an earlier version, so that several changes commit as one. */
     public Catalog withVersion(long newVersion) {
-        return copyToBuilder().setVersion(newVersion).build();
+        Builder builder = copyToBuilder().setVersion(newVersion);
+        builder.creationVersions.replaceAll((_, creationVersion) -> Math.min(creationVersion, newVersion));
+        return builder.build();
     }
 
     private Builder copyToBuilder() {
         Builder builder = new Builder().setVersion(version).setNextId(nextId).setPhysicalPlan(physicalPlan);
         builder.relations.putAll(relationsById);
+        builder.creationVersions.putAll(creationVersionsById);
         builder.users.putAll(users);
         builder.connectors.putAll(connectors);
         return builder;
@@ -193,6 +204,7 @@ public final class Catalog {
     /** A mutable catalog. It does not check dependencies; the binder does. */
     public static final class Builder {
         private final Map<Integer, CatalogRelation> relations = new TreeMap<>();
+        private final Map<Integer, Long> creationVersions = new TreeMap<>();
         private final Map<String, CatalogUser> users = new TreeMap<>();
         private final Map<String, CatalogConnector> connectors = new TreeMap<>();
         private long version;
@@ -204,12 +216,14 @@ public final class Catalog {
         /** Adds a relation, or replaces the one with its id. */
         public Builder putRelation(CatalogRelation relation) {
             relations.put(relation.id(), relation);
+            creationVersions.putIfAbsent(relation.id(), version);
             return setNextId(Math.max(nextId, relation.id() + 1));
         }
 
         /** Removes a relation and the grants on it. */
         public Builder removeRelation(int id) {
             relations.remove(id);
+            creationVersions.remove(id);
             users.replaceAll((_, user) -> user.withGrants(user.grants().stream()
                     .filter(grant -> grant.relationId() != id)
                     .toList()));
@@ -242,6 +256,12 @@ public final class Catalog {
 
         Builder setVersion(long newVersion) {
             version = newVersion;
+            return this;
+        }
+
+        /** Sets the creation version of each relation, by ascending id. */
+        Builder setCreationVersions(LongSupplier versions) {
+            creationVersions.replaceAll((_, _) -> versions.getAsLong());
             return this;
         }
 

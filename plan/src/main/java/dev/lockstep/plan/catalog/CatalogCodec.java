@@ -10,11 +10,12 @@ import dev.lockstep.core.LockstepException;
  * The stored form of a {@link Catalog}. Equal catalogs have equal bytes.
  *
  * <pre>
- * format version | catalog version | next id | tables | views | users | connectors | physical plan | CRC32C (4 bytes)
+ * format version | catalog version | next id | tables | views | users | connectors | physical plan |
+ * creation version of each relation | CRC32C (4 bytes)
  * </pre>
  */
 public final class CatalogCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private CatalogCodec() {}
 
@@ -28,6 +29,7 @@ public final class CatalogCodec {
                 .writeList(catalog.getUsers(), CatalogUser::writeTo)
                 .writeList(catalog.getConnectors(), CatalogConnector::writeTo)
                 .writeBytes(catalog.getPhysicalPlan());
+        catalog.getRelations().forEach(relation -> writer.writeVarint(catalog.getCreationVersion(relation.id())));
         return writer.writeInt(Hashing.computeChecksum(writer.getArray(), 0, writer.getSize()))
                 .toByteArray();
     }
@@ -52,6 +54,8 @@ public final class CatalogCodec {
         reader.readList(CatalogView::readFrom).forEach(builder::putRelation);
         reader.readList(CatalogUser::readFrom).forEach(builder::putUser);
         reader.readList(CatalogConnector::readFrom).forEach(builder::putConnector);
-        return builder.setPhysicalPlan(reader.readBytes()).build();
+        return builder.setPhysicalPlan(reader.readBytes())
+                .setCreationVersions(reader::readVarint)
+                .build();
     }
 }

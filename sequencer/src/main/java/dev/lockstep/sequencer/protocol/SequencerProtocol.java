@@ -48,9 +48,6 @@ public final class SequencerProtocol {
     /** The timestamp at which a catalog change took effect, or null if the expected version was outdated. */
     public record CatalogChangeResponse(@Nullable Long timestamp) {}
 
-    /** Asks for one catalog version, or for the newest if {@code version} is null. */
-    public record CatalogRequest(@Nullable Long version) {}
-
     /** Asks for a producer's entries that overlap an inclusive range of sequence numbers. */
     public record ProducerRequest(String producer, long fromSequence, long toSequence) {}
 
@@ -89,8 +86,8 @@ public final class SequencerProtocol {
             RpcType.of(202, Lane.LIVE, Submission.class, SubmissionResponse.class);
     public static final RpcType<CatalogChange, CatalogChangeResponse> CHANGE_CATALOG =
             RpcType.of(203, Lane.LIVE, CatalogChange.class, CatalogChangeResponse.class);
-    public static final RpcType<CatalogRequest, StoredCatalog> GET_CATALOG =
-            RpcType.of(204, Lane.LIVE, CatalogRequest.class, StoredCatalog.class);
+    public static final RpcType<Empty, StoredCatalog> GET_CATALOG =
+            RpcType.of(204, Lane.LIVE, Empty.class, StoredCatalog.class);
     public static final RpcType<Empty, StrictTimestamp> GET_STRICT_TIMESTAMP =
             RpcType.of(205, Lane.LIVE, Empty.class, StrictTimestamp.class);
     public static final RpcType<ProducerRequest, ProducerHistory> GET_PRODUCER =

@@ -43,6 +43,20 @@ class CatalogChangeTest {
     }
 
     @Test
+    void keepsTheVersionThatCreatedEachRelation() {
+        long baseVersion = catalog.getCatalog().getVersion();
+        catalog.execute("CREATE TABLE first (id int); CREATE TABLE second (id int)");
+        catalog.execute("ALTER MATERIALIZED VIEW summary SET (history_retention = '1 hour')");
+        Catalog decoded =
+                CatalogCodec.decode(CatalogCodec.encode(catalog.getCatalog().withVersion(baseVersion + 1)));
+
+        assertThat(decoded.getCreationVersion(decoded.getRelation("second").id()))
+                .isEqualTo(baseVersion + 1);
+        assertThat(decoded.getCreationVersion(decoded.getRelation("summary").id()))
+                .isBetween(1L, baseVersion);
+    }
+
+    @Test
     void detectsCorruptedCatalog() {
         byte[] bytes = CatalogCodec.encode(catalog.getCatalog());
         bytes[bytes.length / 2] ^= 1;
