@@ -51,10 +51,9 @@ class ProgressReporterTest {
 
     private ProgressReporter createReporter() {
         CompletableFuture<ProgressReporter> created = new CompletableFuture<>();
-        simulation
-                .addNode(
-                        new Address("worker", 1),
-                        environment -> created.complete(new ProgressReporter(environment, this::deliverInput)));
+        simulation.addNode(
+                new Address("worker", 1),
+                environment -> created.complete(new ProgressReporter(environment, this::deliverInput)));
         return simulation.runUntilComplete(created, Duration.ofSeconds(1));
     }
 
