@@ -1,0 +1,53 @@
+package dev.lockstep.worker.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
+import dev.lockstep.worker.topology.Checkpoint;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoints are 20 s apart, and each lists one blob of its own and one that all share. */
+class CheckpointRetentionTest {
+    private static final BlobId SHARED_BLOB = new BlobId(0, 0);
+
+    private CheckpointRetention retention = new CheckpointRetention();
+    private Checkpoint newest = Checkpoint.INITIAL;
+    private List<Checkpoint> bases = List.of(Checkpoint.INITIAL);
+    private List<BlobId> liveBlobs = List.of();
+
+    @Test
+    void keepsOnlyBlobsOfReplayBasesAndNewestCheckpoint() {
+        commitCheckpointsThrough(220);
+
+        assertThat(bases).extracting(Checkpoint::timestamp).containsExactly(80_000L, 160_000L);
+        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(80), createBlob(160), createBlob(220));
+    }
+
+    @Test
+    void newLeaderKeepsInheritedBlobsUntilTheirBasesExpire() {
+        commitCheckpointsThrough(180);
+        retention = new CheckpointRetention();
+
+        commitCheckpointsThrough(220);
+        assertThat(liveBlobs).contains(createBlob(80), createBlob(160));
+
+        commitCheckpointsThrough(320);
+        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(240), createBlob(320));
+    }
+
+    private void commitCheckpointsThrough(int lastSecond) {
+        for (long second = newest.timestamp() / 1_000 + 20; second <= lastSecond; second += 20) {
+            Checkpoint added = new Checkpoint(second * 1_000, 1, List.of());
+            CompleteCheckpoint complete = new CompleteCheckpoint(added, List.of(SHARED_BLOB, createBlob(second)));
+            bases = CheckpointRetention.advanceBases(bases, added);
+            liveBlobs = List.copyOf(retention.selectBlobs(newest, liveBlobs, complete, bases));
+            newest = added;
+        }
+    }
+
+    private static BlobId createBlob(long second) {
+        return new BlobId(0, second);
+    }
+}
