@@ -61,7 +61,9 @@ from one group to two and shrinking again stalled publication for at most 304 ms
 A backfill ends at a timestamp that depends on the shard count, so only one layout may apply a catalog change. The first fence
 was one serving group whose replicas had all confirmed the pending layout, which fails if every group has a dead member. Now
 each catalog change records the topology version at its commit, and a replica waits until it knows that version. For the same
-reason a rollback with too few workers keeps the shard count and merges groups, instead of rescaling.
+reason a rollback with too few workers keeps the shard count and merges groups, instead of rescaling. The first
+version never undid that before a rescaling: five workers with too small a heap died in turn, the groups were merged onto
+one, and restarting all five restored everything on that one again. Groups that are still restoring are now split at once.
 
 ## Views that exhaust the heap
 

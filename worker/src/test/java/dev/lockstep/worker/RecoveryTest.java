@@ -126,6 +126,27 @@ class RecoveryTest {
     }
 
     @Test
+    void splitsMergedGroupsWhenWorkersReturnBeforeTheRestoreHasEnded() {
+        try (TestCluster cluster =
+                new TestCluster(13, 3, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            cluster.runForSeconds(7);
+            cluster.getWorkers().forEach(node -> node.setComputeDelay(Duration.ofHours(1)));
+            cluster.getWorkers().getFirst().kill();
+            cluster.waitUntil(status -> status.groupCount() == 1);
+
+            cluster.getWorkers().getFirst().start();
+            cluster.waitUntil(status -> status.groupCount() == 3);
+
+            for (SimulatedNode node : cluster.getWorkers()) {
+                node.kill();
+                node.setComputeDelay(Duration.ofMillis(1));
+                node.start();
+            }
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
     void rebuildsTableThroughoutReadableWindowAndReleasesOlderCheckpoints() {
         try (TestCluster cluster = new TestCluster(11, 2)) {
             BankClient client = cluster.getClient();

@@ -31,7 +31,8 @@ class ViewRewinderTest {
     void subtractsDeltasInAnyOrderFromRowsWithDuplicates() {
         ViewRewinder rewinder = new ViewRewinder(LABELS, COLUMNS, 1 << 20);
         rewinder.addDeltas(List.of(encodeDelta(Map.of("added and removed", -1, "added twice more", 2))));
-        rewinder.addDeltas(List.of(encodeDelta(Map.of("added and removed", 1, "removed later on", -3, "added later on", 1))));
+        rewinder.addDeltas(
+                List.of(encodeDelta(Map.of("added and removed", 1, "removed later on", -3, "added later on", 1))));
 
         Multiset<String> labels = HashMultiset.create();
         addLabels(rewinder.rewindPage(encodePage(Map.of("added twice more", 1, "never changed", 2))), labels);
@@ -79,7 +80,8 @@ class ViewRewinderTest {
         Batch rows = new Batch(1);
         page.appendTo(rows, pool);
         for (int row = 0; row < rows.getRowCount(); row++) {
-            labels.add(new String(pool.getBytes(rows.getWord(0, row)), StandardCharsets.UTF_8), (int) rows.getWeight(row));
+            labels.add(
+                    new String(pool.getBytes(rows.getWord(0, row)), StandardCharsets.UTF_8), (int) rows.getWeight(row));
         }
     }
 }

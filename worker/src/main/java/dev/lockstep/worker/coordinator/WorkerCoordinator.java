@@ -221,9 +221,9 @@ public final class WorkerCoordinator {
         if (!repaired.equals(serving)) {
             return topology.withLayouts(repaired, topology.pending(), topology.retiring());
         }
-        Layout shrunk = LayoutShrinker.planLayout(topology, serving, health, configuration.replicaCount());
-        if (shrunk != null) {
-            return rollBack(topology, shrunk, "a replica group has no live worker");
+        Layout merged = GroupMerger.planLayout(topology, serving, health, configuration.replicaCount());
+        if (merged != null) {
+            return rollBack(topology, merged, "the live workers fit groupCount=" + merged.getGroupCount());
         }
         return maintainRunningLayouts(serving);
     }

@@ -168,6 +168,11 @@ final class WorkerHealth {
                                 && !isWithinLag(layout, worker, SLACK_LAG_MILLIS)));
     }
 
+    boolean isRunning(Layout layout, Address worker) {
+        ReplicaStatus replica = findReplica(layout, worker);
+        return replica != null && replica.phase() == Phase.RUNNING;
+    }
+
     boolean isCaughtUp(Layout layout, Address worker) {
         return isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
     }
