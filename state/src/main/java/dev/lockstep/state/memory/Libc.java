@@ -7,6 +7,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -40,6 +42,8 @@ final class Libc {
             link("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MADVISE =
             link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MINCORE =
+            link("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
     private static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
@@ -153,6 +157,15 @@ final class Libc {
                 Remap.MREMAP.invokeExact(sourceAddress, sizeBytes, sizeBytes, MREMAP_MAYMOVE_FIXED, targetAddress));
         if (result == MAP_FAILED) {
             throw new OutOfMemoryError("mremap failed for sizeBytes=" + sizeBytes);
+        }
+    }
+
+    /** Returns whether the page at {@code address} is in memory or in the page cache. */
+    static boolean isResident(long address) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment flags = arena.allocate(1);
+            call(() -> (int) MINCORE.invokeExact(address & -PAGE_BYTES, 1L, flags));
+            return (flags.get(ValueLayout.JAVA_BYTE, 0) & 1) != 0;
         }
     }
 

@@ -1,29 +1,31 @@
 package dev.lockstep.state.memory;
 
 /**
- * Decides whether to ask the kernel to read a block's spilled pages ahead. That overlaps disk reads tenfold, but takes
- * time for each row, which is wasted while the page cache holds the pages. So a few loads of each block are timed,
- * and one that waited for the disk turns read-ahead on for a while. The clock affects only speed, never a result.
+ * Estimates how many of a structure's spilled pages the page cache lacks, from a few addresses of each block. Reading ahead
+ * overlaps disk reads tenfold, but takes time for each row, which is wasted while the page cache holds the pages. The
+ * estimate affects only speed, never a result.
  */
 final class ReadAheadPolicy {
     private static final int SAMPLE_COUNT = 4;
-    private static final long MIN_DISK_READ_NANOS = 30_000;
-    private static final int ENABLED_BLOCK_COUNT = 64;
+    private static final double SAMPLE_WEIGHT = 1.0 / 32;
+    private static final double MIN_READ_AHEAD_MISS_RATIO = 0.005;
+    private static final double MIN_DIRECT_READ_MISS_RATIO = 0.5;
 
-    private final Prefetcher prefetcher = new Prefetcher();
-    private int remainingBlockCount;
+    private double missRatio;
 
-    /** Returns whether the first {@code count} addresses are likely to need the disk. */
-    boolean shouldReadAhead(long[] addresses, int count) {
-        if (remainingBlockCount > 0) {
-            remainingBlockCount--;
-            return true;
+    /** Updates the estimate with some of the first {@code count} addresses. */
+    void sampleAddresses(long[] addresses, int count) {
+        for (int index = 0; index < count; index += Math.ceilDiv(count, SAMPLE_COUNT)) {
+            missRatio += SAMPLE_WEIGHT * ((Libc.isResident(addresses[index]) ? 0 : 1) - missRatio);
         }
-        long startNanos = System.nanoTime();
-        prefetcher.loadWords(addresses, Math.min(count, SAMPLE_COUNT), 0);
-        if (System.nanoTime() - startNanos >= MIN_DISK_READ_NANOS) {
-            remainingBlockCount = ENABLED_BLOCK_COUNT;
-        }
-        return remainingBlockCount > 0;
+    }
+
+    boolean shouldReadAhead() {
+        return missRatio >= MIN_READ_AHEAD_MISS_RATIO;
+    }
+
+    /** Returns whether most pages are missing. A direct read of a cached page goes to the disk needlessly. */
+    boolean shouldReadDirectly() {
+        return missRatio >= MIN_DIRECT_READ_MISS_RATIO;
     }
 }

@@ -45,13 +45,9 @@ public final class RegionSet {
 
     /** Starts reading {@code sizeBytes} at each of the first {@code count} addresses, if they seem to need the disk. */
     public void startReads(long[] addresses, int count, long sizeBytes) {
-        if (hasSpilled() && count > 0 && readAhead.shouldReadAhead(addresses, count)) {
-            placement.recordReads(count);
-            ReadBatch batch = placement.getReadBatch();
-            for (int index = 0; index < count; index++) {
-                batch.addRange(addresses[index], sizeBytes);
-            }
-            batch.submit();
+        if (hasSpilled()) {
+            readAhead.sampleAddresses(addresses, count);
+            readAheadIfMissing(addresses, count, sizeBytes);
         }
     }
 
@@ -62,10 +58,12 @@ public final class RegionSet {
      * @param fileOffsets those of {@link Region#findFileOffset}
      */
     public void fetchRanges(long[] addresses, long[] fileOffsets, int count, long sizeBytes) {
-        DirectReader reader = sizeBytes <= DirectReader.MAX_RANGE_BYTES ? placement.findDirectReader() : null;
+        readAhead.sampleAddresses(addresses, count);
+        boolean isDirect = count > 0 && sizeBytes <= DirectReader.MAX_RANGE_BYTES && readAhead.shouldReadDirectly();
+        DirectReader reader = isDirect ? placement.findDirectReader() : null;
         if (reader == null) {
-            startReads(addresses, count, sizeBytes);
-        } else if (count > 0 && readAhead.shouldReadAhead(addresses, count)) {
+            readAheadIfMissing(addresses, count, sizeBytes);
+        } else {
             placement.recordReads(count);
             reader.readRanges(fileOffsets, addresses, count, sizeBytes);
         }
@@ -118,6 +116,17 @@ public final class RegionSet {
     /** Moves one page from the spill file to memory. */
     void loadPage() {
         regions.reversed().stream().filter(Region::hasSpilledPage).findFirst().ifPresent(Region::loadPage);
+    }
+
+    private void readAheadIfMissing(long[] addresses, int count, long sizeBytes) {
+        if (readAhead.shouldReadAhead()) {
+            placement.recordReads(count);
+            ReadBatch batch = placement.getReadBatch();
+            for (int index = 0; index < count; index++) {
+                batch.addRange(addresses[index], sizeBytes);
+            }
+            batch.submit();
+        }
     }
 
     void freeRegions() {
