@@ -50,6 +50,28 @@ With the data directory in memory, visible p99 at the peak is 120 ms on 11.8 cor
 The next things to try are separate disks for live and bulk blobs, and a smaller feed history. LZ4 left 51-93% of six sampled
 bulk files, so compression alone is not enough.
 
+## A restart of everything
+
+`bench --fault kill:all` measures from the restart until a subscriber has a timestamp under a second old. At scale 0.1 and 150,000
+transactions/s, with all nodes on an 8-core machine and a checkpoint that was 5.4 s old:
+
+| Phase | Ends after | Bound |
+|---|---|---|
+| Processes start, the sequencers elect a leader | 4.2 s | JVM start |
+| Restore | 9.7 s | Cold code, at this size |
+| Replay | 17.7 s | The first step takes 1 s, the next 2 s of log take 3.2 s, and later ones about as long as they did live |
+| Timestamps catch up, with the producers' backlog | 22.2 s | Steps of 2 s with a full load of input |
+
+Replay is hardly faster than the live run, because it repeats the same small steps with the same barriers. So each second of
+checkpoint age costs about a second.
+
+| Change | Result |
+|---|---|
+| Twice the JIT compiler threads | Nothing: 4 s of log were replayed after 7.1 and 6.8 s, against 7.0 and 6.6 s. |
+| Lower compilation thresholds | 6.0 s in one run, which is within the noise; not kept. |
+| A checkpoint every 10 s instead of 15 s | Kept. It takes up to 5 s off the replay. At scale 1 and 150,000 transactions/s, alternately, the worker used 2.03, 2.02 and 2.00 cores against 1.99, 1.94 and 2.00, and visible p99 was 67, 65 and 83 ms against 85, 62 and 79 ms. |
+| Replay many timestamps as one step | Not built. The feed history after the checkpoint would have to be durable, and limits that apply to one timestamp would fail views that had not failed. |
+
 ## Rescaling
 
 Moving shards one at a time needs a fixed shard count or a protocol for splitting them. A second layout that restores by hash

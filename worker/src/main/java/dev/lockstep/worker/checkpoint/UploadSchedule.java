@@ -12,13 +12,18 @@ public record UploadSchedule(Duration startDelay, long bytesPerSecond) {
     private static final int MIN_FULL_RATE_GROUP_COUNT = 4;
     private static final int LOG_NODES_PER_FULL_RATE_GROUP = 2;
 
+    /** Returns the time within which all groups start. */
+    public static long getSpreadMillis(int groupCount) {
+        return Math.min(MAX_SPREAD_MILLIS, MAX_GROUP_SPACING_MILLIS * groupCount);
+    }
+
     public UploadSchedule withoutDelay() {
         return new UploadSchedule(Duration.ZERO, bytesPerSecond);
     }
 
     /** Returns the schedule of a group that alone could upload {@code maxBytesPerSecond}. */
     public static UploadSchedule forGroup(int groupIndex, int groupCount, int logNodeCount, long maxBytesPerSecond) {
-        long spreadMillis = Math.min(MAX_SPREAD_MILLIS, MAX_GROUP_SPACING_MILLIS * groupCount);
+        long spreadMillis = getSpreadMillis(groupCount);
         int fullRateGroupCount = Math.max(MIN_FULL_RATE_GROUP_COUNT, logNodeCount / LOG_NODES_PER_FULL_RATE_GROUP);
         return new UploadSchedule(
                 Duration.ofMillis(spreadMillis * groupIndex / groupCount),

@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
+import dev.lockstep.worker.checkpoint.UploadSchedule;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
@@ -70,7 +71,9 @@ final class CheckpointScheduler {
      */
     boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isUrgent) {
         Checkpoint checkpoint = topology.checkpoint();
-        boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= intervalMillis;
+        long spreadMillis = UploadSchedule.getSpreadMillis(serving.getGroupCount());
+        // The uploads of many groups are spread over most of an interval, which is extended so that they leave a gap.
+        boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= intervalMillis + spreadMillis / 2;
         if (!isDue
                 || topology.pending() != null
                 || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {

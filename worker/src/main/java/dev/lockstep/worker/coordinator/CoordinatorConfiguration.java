@@ -23,7 +23,7 @@ public record CoordinatorConfiguration(
         Duration failureTimeout,
         Duration stragglerTimeout) {
     public static final CoordinatorConfiguration DEFAULT = new CoordinatorConfiguration(
-            2, 0, Duration.ofSeconds(15), Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(30));
+            2, 0, Duration.ofSeconds(10), Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(30));
 
     private static final int QUARANTINE_FACTOR = 20;
 
