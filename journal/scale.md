@@ -70,7 +70,26 @@ up to half. At the same load for each worker, a hop took 2.5 ms on 54 workers.
 
 Latency also falls for five minutes after a start, as the compiler finishes: three runs in a row had medians of 314, 276 and 258 ms.
 
-### Rejected on paper
+Compiling earlier, with `-XX:CompileThresholdScaling=0.25`, was tried beside the default on two clusters of 54 workers. The step took
+170 against 181 ms, but the compiler took 20% of the core instead of 11%, and some replicas fell 5 s behind. It is not used.
+
+Some gateways' subscribers stalled for up to 1.6 s while all steps were on time, with no collection or log line to explain it. The load
+generator's tunnel dropped 0.3% of its outgoing packets, which may be the cause. One run with ZGC in the load generator stalled for
+9 s and did not recover in its remaining 15 s; the gateways' metrics showed no delay, and the machines were released before the cause was found.
+
+## How many workers should be active
+
+The guess was that 158 workers are more than this load needs, and that 54 would be faster, with 15 hops instead of 20. They were
+slower: a step took 181 ms against 109 ms, and 352 ms with 24 workers. A worker then receives 9 or 14 MB/s instead of 6.5, all of
+it through the tunnel on its one core. (The smaller clusters ran beside each other, on the machines of the large one.) So the coordinator
+still uses every worker that is not started with `--spare`.
+
+## A restart of 200 machines
+
+The sequencers went through 20 terms in 25 s, with leaders that lasted between 20 ms and 4 s, presumably because cold one-core JVMs answer 200
+nodes' handshakes and heartbeats on the event loop that also runs Raft. The election backoff ends it. It delayed the restore by about 7 s and was left.
+
+## Rejected on paper
 
 - **Pipelining every stage**, with one exchange that carries stage `k` of timestamp `t - k`. Timestamps would be five times as
   frequent for the same messages, but each tick would pay every stage's fixed cost: about 33 ms, so 165 ms and a wait of 16 ms,
