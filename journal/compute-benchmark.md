@@ -3,8 +3,8 @@
 ## Problem
 
 The goal is 4 times the throughput of differential dataflow on the treasury workload, from the SQL as written, which is about
-30% of a hand-specialized Java program: 1,284 ns per transaction at scale 1. The result is 2.1 to 2.9 times with 15,000
-transactions per timestamp, and 20% to 25% of that roofline. [docs/performance.md](../docs/performance.md) has all runs.
+30% of a hand-specialized Java program: 1,284 ns per transaction at scale 1. The first result was 2.1 to 2.9 times with 15,000
+transactions per timestamp, and 20% to 25% of that roofline; see "The second round" for the present one. [docs/performance.md](../docs/performance.md) has all runs.
 
 ## The peer
 
@@ -61,9 +61,34 @@ a third therefore mean nothing here, and the smaller changes were judged by row 
 - The first check of deltas against queries failed for four TPC-H queries. A global aggregate has a row before any delta, so
   the check has to start from the first snapshot.
 
+## The second round
+
+[operator-execution.md](operator-execution.md) and [keyed-state.md](keyed-state.md) have each change. At 4c50af0, one thread reached
+200,000, 261,000 and 253,000 transactions/s on three machines, beside 53,000, 72,000 and 68,000 for the peer: 3.7 times each time.
+On the second machine the previous round's code reached 200,000. With 1,500 per timestamp the ratio was 5.1, and on eight
+threads 3.2 and 4.0. This time the peer's general dependencies and mimalloc 2.0.9 were Debian 12's, with huge pages, and it was compiled
+for x86-64-v4; it was as fast as before. A run of the peer has 3M measured transactions (1.5M on one thread with small timestamps),
+and one of Lockstep 6M.
+
+The operators' times, in ns per transaction, from a run with 8M accounts that both profilers slowed to 4,880:
+
+| Work | Roofline | Before | Now |
+|---|---|---|---|
+| Postings, kept by account and joined | 94 | 590 | 475 |
+| `customer_balance` | 141 | 360 | 270 |
+| `branch_flow` family | 130 | 410 | 320 |
+| Balances joined with customers and branches; postings with branches | none | 740 | 470 |
+
+The gain is a quarter to a third, not the factor of two that we expected from removing passes. We overestimated cache misses, which
+are about a sixth of the time now. The rest is about 190 rows per transaction into operators, at 15 to 20 ns each, where the roofline
+fuses each family into one loop.
+
+**A wrong measurement:** for an hour we believed in a gain of 1.7 times, from runs that were minutes apart. The same build gave 168,000 and
+350,000 transactions/s on one virtual machine in consecutive runs. Only simultaneous runs that exchange their cores are comparable.
+
 ## What would gain most
 
-1. Rows inside the hash table for the three largest tables, so that a probe is one miss instead of two.
-2. Top-k operators and sinks that read an upstream aggregate's state, as joins now do: about 500 ns.
-3. Replicated small dimensions, which would remove the exchange by currency and its skew. That needs table sizes, which the
-   planner does not have.
+1. Fewer rows into operators. Thirteen small aggregates each hash every leg, about a tenth of the time; sibling aggregates with
+   only text keys could share one finer partial sum.
+2. A cheaper left side for joins whose right side almost never changes. Appending and consolidating it is a sixth of the time.
+3. Top-k operators and sinks that read an upstream aggregate's state, as joins do.
