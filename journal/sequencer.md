@@ -78,7 +78,14 @@ each half second.
 
 MicroRaft applies the log only after an election, in one task. After a restart of all members, each new leader was busy with that for
 longer than its timeout, so all three took a turn. A member now saves its commit index every 32 entries, and folds the committed entries
-into a snapshot before it passes the gate.
+into a snapshot before it passes the gate. In one run each, with ten processes starting on 8 cores, the lasting leader was ready 3.2 s
+after the first sequencer had started before this change, and 2.8 s after it. No leader was deposed any more, but it still took three terms.
+
+The retained records may take 256 MB, and an entry takes about 20 bytes. By calculation, more than 21,000 entries a second would fill that
+within the ten minutes for which retries must be answered, and all input would then wait for old records to expire. A token bucket now
+spreads that wait over the timestamps, so that producers merge their segments. The stall itself was not reproduced: 256 producers ran for
+290 s without the bucket, at p50 96 ms and p99 776 ms. With it they ran at 127 and 419 ms on 24 cores. Two runs on 8 overloaded cores had
+stalls of 4 s. In the one that recorded the retained bytes, the bucket was never empty; their cause was not found.
 
 ## Failures
 
