@@ -106,9 +106,7 @@ public final class Connection {
         }
     }
 
-    private boolean canFailOver() {
-        return connector.getGatewayCount() > 1 && handler.isRepeatable();
-    }
+    
 
     private void scheduleAttempt() {
         long delayMillis = detector.drawBackoffMillis(connector.getGatewayCount());
@@ -184,9 +182,14 @@ public final class Connection {
             }
         }
 
+        /** A gateway that has just taken over many clients is slow to answer, yet better than the one that they left. */
+        private boolean canFailOver() {
+            return connector.hasAlternative(gateway) && handler.isRepeatable();
+        }
+
         private void checkSilence() {
             detector.recordTick(isReading || authentication != null);
-            if (detector.isSilent(canFailOver())) {
+            if (detector.isSilent(true) && detector.isSilent(canFailOver())) {
                 failUnavailable("sent nothing for " + detector.getSilenceMillis() + " ms");
             }
         }

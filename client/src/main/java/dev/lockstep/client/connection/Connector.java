@@ -65,14 +65,30 @@ public final class Connector implements AutoCloseable {
         long bestAgeNanos = -1;
         for (int offset = 0; offset < gateways.size(); offset++) {
             InetSocketAddress gateway = gateways.get((startIndex + offset) % gateways.size());
-            Long failureNanos = failureNanosByGateway.get(gateway);
-            long ageNanos = failureNanos == null ? SUSPICION_NANOS : Math.min(SUSPICION_NANOS, nowNanos - failureNanos);
+            long ageNanos = getFailureAgeNanos(gateway, nowNanos);
             if (ageNanos > bestAgeNanos) {
                 best = gateway;
                 bestAgeNanos = ageNanos;
             }
         }
         return best;
+    }
+
+    /** Returns whether a gateway other than {@code current} has no recent failure. */
+    boolean hasAlternative(InetSocketAddress current) {
+        long nowNanos = System.nanoTime();
+        for (InetSocketAddress gateway : gateways) {
+            if (!gateway.equals(current) && getFailureAgeNanos(gateway, nowNanos) == SUSPICION_NANOS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the time since the gateway's last failure, up to {@link #SUSPICION_NANOS}. */
+    private long getFailureAgeNanos(InetSocketAddress gateway, long nowNanos) {
+        Long failureNanos = failureNanosByGateway.get(gateway);
+        return failureNanos == null ? SUSPICION_NANOS : Math.min(SUSPICION_NANOS, nowNanos - failureNanos);
     }
 
     void recordFailure(InetSocketAddress gateway) {
