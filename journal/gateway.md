@@ -59,7 +59,7 @@ Both gateways together, at scale 0.25, 100,000 transactions/s and 2,000 lookups/
 | Validating segments, and the rest of the network threads | 0.4 | |
 
 Untimed waits for lookups and one system call for a burst of replies followed from this profile; their gains are below the
-noise of this machine. A cache of bound queries is the next step.
+noise of this machine. [feed-selection.md](feed-selection.md) continues from here.
 
 ## Views in error
 
@@ -69,8 +69,19 @@ gateway withholds them. Two cases make a cursor ambiguous:
 - A dashboard's last good event may precede the error by part of an interval. So an interval ends early, at the last good
   timestamp, and a resume finds that timestamp in history.
 - A subscriber whose snapshot fell into the error has none of the view's rows, yet the same cursor as one that has them.
-  Sending the last good rows would break "errors instead of rows"; a durable marker would expire innocent cursors too. Such
-  events are marked as not resumable instead.
+  No delta is right for both, so something must give.
+
+| Option for the second case | What gives |
+|---|---|
+| Mark the events `"resumable":false` (the first design) | A client that passes the timestamp anyway silently misses rows. |
+| Put the last good rows in the snapshot | "Errors instead of rows", and the rows are wrong at the event's timestamp. |
+| Refuse or delay the snapshot | The healthy views of the same feed. |
+| Expire every cursor inside an error | Every failover during an error. |
+| **Record such snapshots in the coordinator before sending them** | Only cursors after such a snapshot, in the same error, get `cursor_expired`. |
+
+A client that tracks the mark vouches for its cursor and is never refused; the Java client does. A review proposed to trust
+`Last-Event-ID`, since the id carries the mark. It is not trusted by default, because the id is documented to be the timestamp and
+a client may rebuild it. An `EventSource` is sent to a new snapshot instead.
 
 The oracle test found one wrong answer, as did the cluster simulation: an interval whose changes cancelled left its empty
 encoding cached, and the next interval was lost.

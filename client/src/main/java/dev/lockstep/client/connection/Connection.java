@@ -106,8 +106,6 @@ public final class Connection {
         }
     }
 
-    
-
     private void scheduleAttempt() {
         long delayMillis = detector.drawBackoffMillis(connector.getGatewayCount());
         if (!eventLoop.isShuttingDown()) {

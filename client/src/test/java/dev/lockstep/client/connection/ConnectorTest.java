@@ -1,9 +1,11 @@
 package dev.lockstep.client.connection;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ConnectorTest {
     private static final InetSocketAddress FIRST = InetSocketAddress.createUnresolved("first", 1);
     private static final InetSocketAddress SECOND = InetSocketAddress.createUnresolved("second", 1);
