@@ -67,5 +67,6 @@ Readers ask for any timestamp of the last 60 s, and a refusal as too old is a vi
 | Checkpoints were spread over up to 8 s, also when a replica waited for one, so the messages after each were gone again. | A replica that never returns | 1 in 500, with 13 groups |
 | The faster replicas of a pending layout discarded messages that the slower ones needed. | A rescaling that restarts for ever | 1 in 500, with 12 groups |
 | A read of a dropped view reported `limit_exceeded` after a replay without that view. Its scan could also have returned no rows. | Wrong error | 3 in 450, before the change was merged |
+| An `AS OF` read of a view that was dropped during the read no longer knew when the view was created, and rewound it to before that. | Wrong answer | 2 in 2,500 |
 
 The third and fourth need small exchange buffers, which the simulation has in half of its runs.

@@ -60,21 +60,23 @@ public final class ClusterScan implements RowScan {
         if (!(snapshot.catalog().getRelation(request.relationId()) instanceof CatalogView view)) {
             return CompletableFuture.completedFuture(null);
         }
-        return viewStates.getViewState(view.id(), request.timestamp()).thenAccept(state -> {
-            if (!state.isActive()) {
-                throw LockstepException.format(
-                        ErrorCode.TIMESTAMP_COMPACTED,
-                        "view \"%s\" has no contents at timestamp=%d: it was created later or was still backfilling",
-                        view.name(),
-                        request.timestamp());
-            }
-            if (state.error() != null) {
-                throw LockstepException.format(
-                        state.error().code(),
-                        "view \"%s\" is in error: %s",
-                        view.name(),
-                        state.error().getMessage());
-            }
-        });
+        return viewStates
+                .getViewState(snapshot.catalog(), view.id(), request.timestamp())
+                .thenAccept(state -> {
+                    if (!state.isActive()) {
+                        throw LockstepException.format(
+                                ErrorCode.TIMESTAMP_COMPACTED,
+                                "view \"%s\" has no contents at timestamp=%d: it was created later or was still backfilling",
+                                view.name(),
+                                request.timestamp());
+                    }
+                    if (state.error() != null) {
+                        throw LockstepException.format(
+                                state.error().code(),
+                                "view \"%s\" is in error: %s",
+                                view.name(),
+                                state.error().getMessage());
+                    }
+                });
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -37,11 +38,15 @@ public final class ViewStates {
 
     /** Waits until timestamp is published. Fails with CURSOR_EXPIRED if history does not reach back to it. */
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
+        return getViewState(catalogs.getCatalog(), viewId, timestamp);
+    }
+
+    /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */
+    CompletableFuture<ViewState> getViewState(Catalog catalog, int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
                 .thenApply(state -> new ViewState(
-                        catalogs.getCatalog().getCreationVersion(viewId) <= state.activeCatalogVersion(),
-                        state.findError(viewId)));
+                        catalog.getCreationVersion(viewId) <= state.activeCatalogVersion(), state.findError(viewId)));
     }
 
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */

@@ -1,6 +1,8 @@
 package dev.lockstep.simulation.engine;
 
+import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.Scenario;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
 final class ClusterOperator {
     private static final int OPERATION_COUNT = 3;
     private static final int MAX_DELAY_MILLIS = 18_000;
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
     private final SimulatedCluster cluster;
@@ -94,6 +97,13 @@ final class ClusterOperator {
         waitForWorkers(
                 "every worker to be used",
                 () -> areAllWorkers(ClusterOperator::isSettled) && isFullyUsed(configuration.replicaCount()));
+    }
+
+    void waitUntilLogNodesDrained() {
+        Scenario.waitUntil(simulation, Invariant.REPAIR, "the log nodes to be drained", () -> {
+            ClusterStatus status = simulation.runUntilComplete(sequencers.getClusterStatus(), STATUS_TIMEOUT);
+            return status.nodes().stream().noneMatch(node -> node.state() == NodeStatus.State.DRAINING);
+        });
     }
 
     private void waitForWorkers(String description, BooleanSupplier condition) {

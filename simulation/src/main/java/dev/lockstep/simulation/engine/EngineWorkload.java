@@ -115,6 +115,7 @@ public final class EngineWorkload implements Workload {
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
         schemaChanger.setSuspended(true);
         operator.waitUntilSettled(shape.coordinator());
+        operator.waitUntilLogNodesDrained();
     }
 
     private BankSubscriber createSubscriber(long minIntervalMillis) {
