@@ -240,6 +240,33 @@ final class ShardTest {
     }
 
     @Test
+    void shardsSelectNewTopKCandidatesAfterEachRescaling() {
+        PhysicalPlan plan = createPlan(builder -> {
+            Operator.TopK topK =
+                    new Operator.TopK(List.of(), List.of(new SortKey(number(1), true, false)), 0, 2, false);
+            PhysicalNode candidates = builder.add(topK, builder.addScan(FACTS, List.of(0, 1)));
+            builder.add(
+                    createSink(JOIN_VIEW, List.of(number(0), number(1)), List.of(), false),
+                    builder.add(topK, builder.add(new Operator.Exchange(List.of()), candidates)));
+        });
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), random)) {
+            step(engine, plan);
+            int bestId = 99;
+            insertRows(FACTS, 0, bestId + 1, id -> id);
+            step(engine, null);
+            for (int shardCount : new int[] {4, 4, 2, 5, 1}) {
+                engine.restoreFromCheckpoint(shardCount);
+                insertRows(FACTS, bestId - 2, bestId + 1, id -> 0);
+                bestId -= 3;
+                step(engine, null);
+                assertThat(engine.readView(JOIN_VIEW, timestamp, pool))
+                        .containsExactlyInAnyOrder(
+                                List.of((long) bestId, (long) bestId), List.of(bestId - 1L, bestId - 1L));
+            }
+        }
+    }
+
+    @Test
     void chainedJoinsOnOneTableCountEachPairOnce() {
         PhysicalPlan plan = createPlan(builder -> {
             Operator.Join join = new Operator.Join(
