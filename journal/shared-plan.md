@@ -52,6 +52,15 @@ A join stores its left rows in case the right side changes, and on this hardware
 The third is in use. The pre-join costs 150 bytes per account and makes the load slower, so it is limited to dimensions with
 a wide key, for which one changed row touches few others.
 
+## Products: an inner aggregate, or a multiplied measure
+
+`FACTOR_PRODUCTS` first rewrote `sum(amount * rate)` to an aggregate below the join with the rates. That applied only if the
+rates were joined last. The inventory's `stock_value` joins its prices first, and so stored and exchanged one row for each
+distinct quantity. Now the factor multiplies a measure after whichever join supplies it. That needs no inner aggregate, which
+removes one from the inventory plan and a stage from `region_liquidity_*`, and it is less code. Throughput did not change
+beyond the noise (inventory 291,000 against 280,000; treasury 683,000 against 624,000, one pair on 8 threads). The gains in the
+table above were measured with the inner aggregate.
+
 ## Smaller changes
 
 | Change | Gain |
@@ -73,5 +82,7 @@ a wide key, for which one changed row touches few others.
   transaction reached the pre-join. Only the row counts in the profile showed it.
 - Raising a filter's error in a shared operator would put all ten views of a family in error for one overflowed balance.
   Shared filters and top-k therefore pass errors on, at the price of evaluating the predicate again in the sink.
-- A top-k on each shard before the global one would depend on the shard count, and break rescaling. Buckets by hash do not,
-  but cost a stage, so they are used only where the key suggests many rows.
+- A top-k on each shard before the global one seemed to break rescaling, so buckets by hash were used at the price of a stage.
+  [thread-scaling.md](thread-scaling.md) has the solution.
+- The postings' join still grows by about 100 bytes per transaction: six words for each account, channel, sign and hour. Packing
+  the three small keys into one word would save a third, but costs a pool entry per row if a text key is not small. Not built.

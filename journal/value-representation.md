@@ -39,5 +39,5 @@ The tagged word. The lowest 2^40 words are reserved for NULL, errors and handles
 
 A shard finishes timestamp t before it starts t + 1. Only the fetch of input runs ahead. Between steps the state is
 exactly that of one timestamp, which keeps reads, checkpoints and the pool's sweep simple. The cost is that a step takes
-the sum of its stages' slowest shards, and that on many machines the network round trips of all stages add up;
+the sum of its stages' slowest shards, less what [deferred operators](thread-scaling.md) absorb, and that on many machines the network round trips of all stages add up;
 [scale.md](scale.md) has those figures.
