@@ -135,6 +135,9 @@ public final class Reader implements Actor {
                             "%s used timestamp=%d, expected %d"
                                     .formatted(source, result.timestamp(), request.timestamp()));
         }
+        if (mode == ReadRequest.Mode.STRICT) {
+            context.timing().recordStrictRead(System.nanoTime());
+        }
         context.recordRead(source, lowerTimestamp, result);
         lastTimestamp = Math.max(lastTimestamp, result.timestamp());
     }

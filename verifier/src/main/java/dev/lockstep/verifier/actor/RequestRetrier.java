@@ -32,7 +32,8 @@ record RequestRetrier(Context context, Random random) {
                 context.findings().incrementCount("retryable_failures");
                 if (!isServing(gateway)) {
                     servingSinceNanos = System.nanoTime();
-                } else if (System.nanoTime() - servingSinceNanos > MAX_REFUSAL_DURATION.toNanos()) {
+                } else if (System.nanoTime() - servingSinceNanos > MAX_REFUSAL_DURATION.toNanos()
+                        && context.timing().getServingDuration().compareTo(MAX_REFUSAL_DURATION) > 0) {
                     context.findings()
                             .addViolation(
                                     Promise.RECOVERY,
