@@ -12,7 +12,7 @@ public final class RowBits {
     public void ensureCapacity(int rowLimit) {
         int wordCount = 1 + (rowLimit >>> WORD_SHIFT);
         if (wordCount > words.length) {
-            words = Arrays.copyOf(words, wordCount + wordCount / 2);
+            words = Arrays.copyOf(words, wordCount + wordCount / 8);
         }
     }
 
