@@ -81,7 +81,7 @@ class SpillTest {
                 addToRows(table, LongStream.range(0, keyCount).toArray(), expected);
                 for (int step = 1; step <= 100; step++) {
                     store.beginStep(step);
-                    assertThat(budget.getCacheBytes()).isLessThanOrEqualTo(limitBytes / 5);
+                    assertThat(budget.getCacheBytes()).isLessThanOrEqualTo(limitBytes / 6);
                     addToRows(
                             table,
                             random.longs(step % 10 == 0 ? 30_000 : 2000, 0, keyCount)

@@ -23,7 +23,6 @@ final class Placement {
     /** Exchanging two huge pages takes as long as about 200 single reads, so it adds at most a third to their time. */
     private static final int READS_PER_LOAD = 600;
 
-    private static final int MAX_EVICTIONS_PER_STEP = 16;
     private static final Comparator<RegionSet> BY_PAGE_VALUE = Comparator.comparingDouble(RegionSet::getPageValue);
 
     private final MemoryBudget budget;
@@ -103,9 +102,8 @@ final class Placement {
         if (accessCount > ACCESS_COUNT_PER_HALVING) {
             sets.forEach(RegionSet::halveAccessCount);
         }
-        for (int count = 0;
-                count < MAX_EVICTIONS_PER_STEP && budget.needsCacheEviction() && !cacheEvictions.isEmpty();
-                count++) {
+        // This evicts about as much as the last step admitted.
+        while (budget.needsCacheEviction() && !cacheEvictions.isEmpty()) {
             cacheEvictions.remove().run();
         }
         long loadLimit = MIN_LOAD_LIMIT + readCount / READS_PER_LOAD;
