@@ -60,7 +60,7 @@ the next, so page faults decide the spread of all figures here.
 | Insert row by row; 2 threads fault pages and move them with `mremap` | 45 s | 10.6, 15.0, 11.3 | 43, 51, 44 |
 | Append full checkpoints in bulk; 16 such threads | 45 s | 19.0, 23.8, 26.5 | 30, 41 |
 | The same, faulting pages where they lie | 4 min | 15.3, 8.8, 9.1 | 41, 45 |
-RESTORE_ROWS
+
 **The wrong guess was that more fault threads would help.** They made the restore twice as slow, with idle cores. `mmap` and
 `mremap` take the address space's write lock, which waits for the faults in progress, of 8 ms each, and then blocks all
 others. Regions now come from 1 GB mappings that never change, a restore commits its tables at the start, and the threads
