@@ -99,4 +99,8 @@ workers within the deterministic limits. Every replay did so again, and a `DROP`
 | Abandon the timestamp, agree on the failure through the coordinator, and roll back | Chosen. It costs one recovery. Allocations are attributed to operators only after a step has allocated 16 MB. |
 | After a `DROP` that the workers do not reach, replay without the view | Also built, for what the first cannot attribute: slow growth, and steps that never end. |
 
+The first version failed every operator that only the named views used, and counted a replay as no progress. `lockstep verify`
+then saw a healthy 10 s replay with a pending `DROP` fail two later views, which had inherited a failed scan. Now the heap guard
+names one operator, and a `DROP` only those that no remaining view uses in any recent plan.
+
 Checking between chunks missed `repeat(text, 100000)`, where one chunk is 2.5 GB, so the value pool also reports large values.

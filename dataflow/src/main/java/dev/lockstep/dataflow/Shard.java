@@ -131,8 +131,8 @@ public final class Shard implements AutoCloseable {
         if (input.catalog() != null) {
             plans.beginChange(input.catalog());
         }
-        if (!input.failedViewIds().isEmpty()) {
-            failures.failViews(input.failedViewIds());
+        if (!input.failedOperators().isEmpty()) {
+            failures.failOperators(input.failedOperators());
         }
         if (heapGuard != null) {
             heapGuard.reset();

@@ -28,8 +28,8 @@ import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.OperatorFailure;
 import dev.lockstep.worker.topology.Topology;
-import dev.lockstep.worker.topology.ViewFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +50,7 @@ final class Replica {
     private final WorkerContext context;
     private final int groupIndex;
     private final long startTimestamp;
-    private final List<ViewFailure> viewFailures;
+    private final List<OperatorFailure> operatorFailures;
     private final BlobAccess blobs;
     private final List<ShardThread> threads;
     private final Exchange exchange;
@@ -66,7 +66,7 @@ final class Replica {
     private Layout layout;
     private Phase phase = Phase.RESTORING;
     private Catalog catalog = Catalog.EMPTY;
-    private @Nullable ViewFailure viewFailure;
+    private @Nullable OperatorFailure operatorFailure;
     private long startedTimestamp;
     private long completedTimestamp;
     private long catalogChangeTimestamp;
@@ -85,7 +85,7 @@ final class Replica {
         this.layout = layout;
         this.startTimestamp = start;
         this.completedTimestamp = start;
-        this.viewFailures = topology.viewFailures();
+        this.operatorFailures = topology.operatorFailures();
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
         threads = context.createThreads(layout, groupIndex, this::handleHeapExhaustion);
@@ -159,7 +159,7 @@ final class Replica {
                 checkpointer.getBaseTimestamp(),
                 checkpointer.isWriting(),
                 catalogChangeTimestamp,
-                viewFailure);
+                operatorFailure);
     }
 
     /** Returns whether this replica is stale and a new one could start from a later timestamp. */
@@ -266,15 +266,15 @@ final class Replica {
         }
         if (next.catalog() == null || mayApply(next.catalog())) {
             startedTimestamp = next.timestamp();
-            driver.startStep(inputs.takeInput(), ViewFailure.selectViews(viewFailures, startedTimestamp));
+            driver.startStep(inputs.takeInput(), OperatorFailure.selectOperators(operatorFailures, startedTimestamp));
         }
     }
 
-    /** If the other replica stops too, the coordinator fails the views and rolls back. */
-    private void handleHeapExhaustion(Set<Integer> viewIds, String reason) {
+    /** If the other replica stops too, the coordinator fails the operator and rolls back. */
+    private void handleHeapExhaustion(String stateName, String reason) {
         if (phase != Phase.STALE) {
-            LOGGER.warn("Abandoning timestamp={} for viewIds={}: {}", startedTimestamp, viewIds, reason);
-            viewFailure = new ViewFailure(viewIds, startedTimestamp, startedTimestamp);
+            LOGGER.warn("Abandoning timestamp={}: {}", startedTimestamp, reason);
+            operatorFailure = new OperatorFailure(Set.of(stateName), startedTimestamp, startedTimestamp);
             close();
         }
     }

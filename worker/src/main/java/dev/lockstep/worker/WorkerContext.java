@@ -14,7 +14,6 @@ import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
@@ -36,8 +35,7 @@ record WorkerContext(
     }
 
     /** Creates the threads of one group's shards. */
-    List<ShardThread> createThreads(
-            Layout layout, int groupIndex, BiConsumer<Set<Integer>, String> exhaustionListener) {
+    List<ShardThread> createThreads(Layout layout, int groupIndex, BiConsumer<String, String> exhaustionListener) {
         List<ShardThread> threads = new ArrayList<>();
         for (int index = 0; index < layout.shardsPerGroup(); index++) {
             Executor executor = idleExecutors.isEmpty()

@@ -188,6 +188,27 @@ class RecoveryTest {
     }
 
     @Test
+    void keepsOperatorsOfDroppedViewThatLaterViewShares() {
+        try (TestCluster cluster = new TestCluster(14, 4)) {
+            BankClient client = cluster.getClient();
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+            cluster.waitFor(client.changeCatalog("""
+                    CREATE MATERIALIZED VIEW twin AS SELECT sum(balance * id) + 1 AS total FROM accounts;
+                    DROP MATERIALIZED VIEW brief"""));
+            cluster.runForSeconds(13);
+            cluster.getWorkers().forEach(SimulatedNode::start);
+            cluster.simulation.runUntil(client::isCatalogActive, TestCluster.TIMEOUT);
+            long activeTimestamp = client.getPublishedTimestamp();
+            cluster.runForSeconds(1);
+
+            assertThat(cluster.waitFor(client.getWorkers().readHistory(ViewSelection.EMPTY, activeTimestamp, 1 << 20)))
+                    .isNotEmpty()
+                    .allMatch(completed -> completed.errors().isEmpty());
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
     void recoversFromPowerLossOfAllServers() {
         try (TestCluster cluster = new TestCluster(7, 4)) {
             cluster.runForSeconds(23);

@@ -4,12 +4,14 @@ import com.google.common.collect.Sets;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.state.RowTable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Spreads the failure of an operator to its dependents and to the other shards, and frees their state. A failure is
@@ -52,14 +54,14 @@ public final class FailureTracker {
         announcedOwners.addAll(Sets.difference(shard.errors().listFailedOwners(), knownOwners));
     }
 
-    /** Fails the operators that only {@code viewIds} need. Every shard must do so at the same timestamp. */
-    public void failViews(Set<Integer> viewIds) {
-        forEachOperator(operator -> {
-            Set<Integer> dependents = ViewErrors.findDependentViews(operator);
-            if (!dependents.isEmpty() && viewIds.containsAll(dependents)) {
-                operator.fail();
-            }
-        });
+    /** Fails the operators with these state names. Every shard must do so at the same timestamp. */
+    public void failOperators(Set<String> stateNames) {
+        failDependents(plans.getGraphs().stream()
+                .flatMap(graph -> graph.getOperators().values().stream())
+                .map(StreamOperator::getContext)
+                .filter(context -> stateNames.contains(context.getStateName()))
+                .map(OperatorContext::getOwner)
+                .collect(Collectors.toSet()));
     }
 
     /** Fails the operators whose state is too large and all dependents of failed operators, and frees their state. */

@@ -20,8 +20,8 @@ import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.OperatorFailure;
 import dev.lockstep.worker.topology.Topology;
-import dev.lockstep.worker.topology.ViewFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
     private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
@@ -204,18 +204,18 @@ public final class WorkerCoordinator {
 
     private Topology maintainLayouts(Layout serving) {
         if (GroupRepair.hasLostGroup(serving, health, topology.checkpoint())) {
-            List<ViewFailure> failures = health.getReplicas(serving)
-                    .map(ReplicaStatus::viewFailure)
+            List<OperatorFailure> failures = health.getReplicas(serving)
+                    .map(ReplicaStatus::operatorFailure)
                     .filter(Objects::nonNull)
                     .toList();
             return rollBack(
-                    topology.withViewFailures(failures), "a replica group has stopped, with viewFailures=" + failures);
+                    topology.withOperatorFailures(failures),
+                    "a replica group has stopped, with operatorFailures=" + failures);
         }
-        ViewFailure blocking = droppedViews.findBlockingViews(topology, serving);
+        OperatorFailure blocking = droppedViews.findBlockingOperators(topology, serving);
         if (blocking != null) {
             return rollBack(
-                    topology.withViewFailures(List.of(blocking)),
-                    "the dropped viewIds=%s may stall them".formatted(blocking.viewIds()));
+                    topology.withOperatorFailures(List.of(blocking)), "a view that has been dropped may stall them");
         }
         Layout repaired = GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount());
         if (!repaired.equals(serving)) {

@@ -19,7 +19,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -45,7 +44,7 @@ public final class ShardThread {
     private final Executor executor;
     private final ShardConfiguration configuration;
     private final HeapGuard heapGuard;
-    private final BiConsumer<Set<Integer>, String> exhaustionListener;
+    private final BiConsumer<String, String> exhaustionListener;
     private volatile boolean isStepWaiting;
     private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
@@ -71,13 +70,13 @@ public final class ShardThread {
     /** A step's output, and the catalog that is active after it. */
     public record FinishedStep(StepOutput output, Catalog catalog, boolean isBackfilling) {}
 
-    /** {@code exhaustionListener} gets the views for which {@code heapGuard} has stopped this thread, and the reason. */
+    /** {@code exhaustionListener} gets the state name of the operator for which {@code heapGuard} has stopped this thread, and the reason. */
     public ShardThread(
             Environment environment,
             Executor executor,
             ShardConfiguration configuration,
             HeapGuard heapGuard,
-            BiConsumer<Set<Integer>, String> exhaustionListener) {
+            BiConsumer<String, String> exhaustionListener) {
         this.heapGuard = heapGuard;
         this.exhaustionListener = exhaustionListener;
         this.environment = environment;
@@ -258,17 +257,19 @@ public final class ShardThread {
                 runDeferredOperators();
             }
         } catch (HeapGuard.HeapExhaustedException exhaustion) {
-            abandonStep(
-                    ViewErrors.findDependentViews(exhaustion.getOperator()), requireNonNull(exhaustion.getMessage()));
+            abandonStep(exhaustion);
         }
         runQueuedReads();
     }
 
     /** Frees the heap at once, because the other shards may be about to run out of it. */
-    private void abandonStep(Set<Integer> viewIds, String reason) {
+    private void abandonStep(HeapGuard.HeapExhaustedException exhaustion) {
+        String stateName = exhaustion.getOperator().getContext().getStateName();
+        String reason = "%s, for viewIds=%s"
+                .formatted(exhaustion.getMessage(), ViewErrors.findDependentViews(exhaustion.getOperator()));
         isClosed = true;
         freeState();
-        environment.getScheduler().execute(() -> exhaustionListener.accept(viewIds, reason));
+        environment.getScheduler().execute(() -> exhaustionListener.accept(stateName, reason));
     }
 
     /** Overlaps the work for which no other shard waits with the exchange. */

@@ -152,7 +152,7 @@ public final class StepDriver {
         return activeMicros.get();
     }
 
-    public void startStep(Input input, Set<Integer> failedViewIds) {
+    public void startStep(Input input, Set<String> failedOperators) {
         checkState(step == null, "a step is in progress");
         Step started = new Step(input.record());
         step = started;
@@ -160,12 +160,12 @@ public final class StepDriver {
             int threadIndex = index;
             threads.get(index)
                     .beginStep(
-                            () -> decodeInput(input, firstShard + threadIndex, failedViewIds),
+                            () -> decodeInput(input, firstShard + threadIndex, failedOperators),
                             result -> started.handleResult(threadIndex, result));
         }
     }
 
-    private static StepInput decodeInput(Input input, int shardIndex, Set<Integer> failedViewIds) {
+    private static StepInput decodeInput(Input input, int shardIndex, Set<String> failedOperators) {
         List<InputSegment> segments = input.segments().stream()
                 .filter(segment -> segment.shardIndex() == shardIndex)
                 .sorted(Comparator.comparingInt(FetchedSegment::order))
@@ -179,6 +179,6 @@ public final class StepDriver {
                 input.record().timestamp(),
                 segments,
                 catalog == null ? null : CatalogCodec.decode(catalog.bytes()),
-                failedViewIds);
+                failedOperators);
     }
 }

@@ -1,6 +1,6 @@
 package dev.lockstep.worker.status;
 
-import dev.lockstep.worker.topology.ViewFailure;
+import dev.lockstep.worker.topology.OperatorFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
  * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
- * @param viewFailure the views that exhausted the heap, if that is why the replica is stale
+ * @param operatorFailure the operator that exhausted the heap, if that is why the replica is stale
  */
 public record ReplicaStatus(
         long generation,
@@ -23,7 +23,7 @@ public record ReplicaStatus(
         long checkpointTimestamp,
         boolean isWritingCheckpoint,
         long catalogChangeTimestamp,
-        @Nullable ViewFailure viewFailure) {
+        @Nullable OperatorFailure operatorFailure) {
     /** A replica goes from restoring to running, and from either to stale. A stale replica is replaced by a new one. */
     public enum Phase {
         /** Loading a checkpoint. */

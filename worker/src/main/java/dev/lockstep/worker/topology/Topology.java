@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param pending a layout with another group count that is catching up from {@code checkpoint} to take over
  * @param retiring the former serving layout, which runs on until the gateways have switched
  * @param drainingWorkers workers that give up their shards and receive no new ones
- * @param viewFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
+ * @param operatorFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
  * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
  *     new one and has not caught up yet
  */
@@ -33,7 +33,7 @@ public record Topology(
         Map<String, HistoryHold> holds,
         Set<Address> drainingWorkers,
         WithheldSnapshots withheldSnapshots,
-        List<ViewFailure> viewFailures,
+        List<OperatorFailure> operatorFailures,
         boolean isCheckpointAwaited) {
     public static final Topology INITIAL = new Topology(
             0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE, List.of(), false);
@@ -59,8 +59,8 @@ public record Topology(
         });
     }
 
-    public Topology withViewFailures(List<ViewFailure> added) {
-        return copyWith(draft -> draft.viewFailures.addAll(added));
+    public Topology withOperatorFailures(List<OperatorFailure> added) {
+        return copyWith(draft -> draft.operatorFailures.addAll(added));
     }
 
     public Topology withCheckpointAwaited(boolean isAwaited) {
@@ -70,7 +70,7 @@ public record Topology(
     public Topology withCheckpoint(Checkpoint newCheckpoint) {
         return copyWith(draft -> {
             draft.checkpoint = newCheckpoint;
-            draft.viewFailures.removeIf(failure -> failure.throughTimestamp() <= newCheckpoint.timestamp());
+            draft.operatorFailures.removeIf(failure -> failure.throughTimestamp() <= newCheckpoint.timestamp());
         });
     }
 
@@ -102,7 +102,7 @@ public record Topology(
                 draft.holds,
                 draft.drainingWorkers,
                 draft.withheldSnapshots,
-                List.copyOf(draft.viewFailures),
+                List.copyOf(draft.operatorFailures),
                 draft.isCheckpointAwaited);
     }
 
@@ -110,7 +110,7 @@ public record Topology(
     private final class Draft {
         final Map<String, HistoryHold> holds = new TreeMap<>(holds());
         final Set<Address> drainingWorkers = new TreeSet<>(drainingWorkers());
-        final Set<ViewFailure> viewFailures = new LinkedHashSet<>(viewFailures());
+        final Set<OperatorFailure> operatorFailures = new LinkedHashSet<>(operatorFailures());
         long version = version();
 
         @Nullable
