@@ -57,3 +57,38 @@ overflow error, and a filter on an ad hoc query may reject the offending row.
 The rule for old timestamps first gave each attempt 5 s. That failed two runs in which an `AS OF` read was slow, not
 refused: after a restore it is reconstructed from the history, which took 8 to 11 s at 15,000 transactions/s, and each
 retry started again. No promise bounds that time, so retries now wait for the whole 20 s, and slow reads are logged.
+It then failed a read that had waited through 16 s of a whole-cluster recovery, because it tested strict reads only between
+attempts; it now uses all readers' strict reads. The author of the reconstruction reviewed the first change, and accepted it
+together with a faster reconstruction.
+
+## What the stricter checks found
+
+| Finding | Cause | Change |
+|---|---|---|
+| A cursor of 10 to 11 minutes got `catalogVersion is not retained`, 3 times in an hour | A gateway fetched the cursor's catalog version to learn whether the view existed then. The sequencers keep versions only as long as input, so a longer `history_retention` failed after 8 catalog changes and a gateway's restart. | The catalog records the version that created each relation. The first form of that change read it from the newest catalog, which forgets a view that is dropped during the read. |
+| New, healthy views reported `limit_exceeded` after a lost group, with 26 workers | A slow replay was taken for a stall caused by a dropped view, and later views inherited that view's failure. | Replay counts as progress, and only operators that no remaining view needs are failed. |
+| A reconstructed `AS OF` took over 20 s at 15,000 transactions/s | It read the history in sequential pages of 256 KB. | It reads 16 intervals at once. Pages of 8 MB were tried too: the slowest read took 5.2 s, against 19.7 s with intervals, but in single runs at very different machine loads. |
+| `verify` itself held 18 GB after 40 minutes, and was killed | G1 grew the default heap; 160 MB were live. | `-Xmx6g` |
+
+A snapshot during an error at first made every cursor in that error invalid, also those of subscribers that held the rows.
+The reference feed could not have resumed, so feeds got the option `resumable`.
+
+## 200 processes on one machine
+
+They saturate 24 cores at any load. Each node runs in a session of its own, which Linux schedules as one group, so a
+gateway or the leader got the share of one worker, and `nice` had no effect. Lowering the workers' group priority took
+visible p99 under `verify` from 2.5 to 5.2 s to 0.4 to 1.1 s (single runs, 1,000 transactions/s, other work on the machine;
+the other roles also got the optimizing compiler). Spacing the timestamps by 200 ms did not end the saturation.
+
+## Memory without restarts
+
+Faults restart each node every few minutes, which hides a slow leak, so one run of 40 minutes had only pauses (3dd669f,
+`telecom`, 1,500 transactions/s). The table has each period's maximum, averaged over a role's nodes. The gateways' heaps grew
+once, while other work starved the machine.
+
+| Minutes | Worker, MB | Gateway, MB | Log node, MB | Sequencer, MB | Log node's disk, MB | Descriptors |
+|---|---|---|---|---|---|---|
+| 0-10 | 1,711 | 676 | 332 | 368 | 742 | 132 |
+| 10-20 | 1,771 | 1,126 | 336 | 415 | 1,005 | 133 |
+| 20-30 | 1,782 | 1,389 | 347 | 421 | 986 | 129 |
+| 30-40 | 1,789 | 1,430 | 348 | 424 | 1,038 | 131 |
