@@ -65,5 +65,7 @@ blobs within 10 s.
 - **The drain that never finished** was not slow repair, although two changes above assumed so. `cluster drain` polls by repeating its
   request, each repetition committed a new view version, and each version restarted the repair on all nodes. Small stores finished
   between two polls. The clue was a count that stayed at exactly 93,673: the value after the first tick of a new pass.
+- A write reached one node before a power loss and was never acknowledged, and that copy was then corrupted. The node reported it as
+  unverified until it expired, which failed one seed in about 2,500. A node now logs an error and gives up once every member lacks the blob.
 - Sequencers started on empty directories form a new cluster, whose garbage fence would have deleted the old cluster's blobs
   after 10 minutes. A log node now records its cluster and refuses another.

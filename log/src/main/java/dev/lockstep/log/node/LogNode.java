@@ -184,6 +184,16 @@ public final class LogNode {
         }
         return client.read(blob, Lane.BULK)
                 .thenCompose(data -> writeBlob(new WriteRequest(blob, BlobKind.COPY, ByteBuffer.wrap(data))))
-                .thenAccept(_ -> damagedBlobs.remove(blob));
+                .thenAccept(_ -> damagedBlobs.remove(blob))
+                .exceptionallyCompose(_ -> abandonIfAbsent(blob));
+    }
+
+    private CompletableFuture<Void> abandonIfAbsent(BlobId blob) {
+        return new CopySearch(messenger, client).checkAbsence(blob).thenAccept(isAbsent -> {
+            if (isAbsent && damagedBlobs.remove(blob)) {
+                LOGGER.error(
+                        "No log node has an intact copy of blob={}; it is lost if its write was acknowledged", blob);
+            }
+        });
     }
 }

@@ -187,6 +187,24 @@ class LogNodeTest {
     }
 
     @Test
+    void abandonsADamagedBlobOnlyOnceEveryNodeHasReportedItMissing() {
+        machines.get(1).kill();
+        machines.get(2).kill();
+        client.write(createData(100_000), BlobKind.CHECKPOINT);
+        simulation.runUntil(() -> machines.getFirst().getDisk().getUsedBytes() > 0, TIMEOUT);
+        simulation.getNodes().getLast().kill();
+        machines.getFirst().getDisk().corruptRandomFile();
+        simulation.runUntil(() -> nodes[0].getBlobCount() == 0, TIMEOUT);
+
+        restartMachine(machines.get(1));
+        simulation.runFor(TIMEOUT);
+        assertThat(nodes[0].getUnverifiedCount()).isOne();
+        restartMachine(machines.get(2));
+
+        simulation.runUntil(() -> nodes[0].getUnverifiedCount() == 0, TIMEOUT);
+    }
+
+    @Test
     void reclaimsTheSpaceAroundAPinnedBlob() {
         BlobId pinned = writeBlobs(50, 10_000).get(20);
         GarbageFence fence = new GarbageFence(1, Set.of(pinned), Set.of());

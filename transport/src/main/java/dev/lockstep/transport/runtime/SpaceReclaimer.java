@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the space of deleted and replaced files in small steps. A file system that is mounted with {@code discard} sends the device
- * one request for all the freed blocks, behind which every fsync waits.
+ * Frees the space of deleted and replaced files in small steps. A file system that is mounted with {@code discard} sends
+ * the device one request for all the freed blocks, behind which every fsync waits.
  */
 final class SpaceReclaimer implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
