@@ -92,6 +92,10 @@ final class SegmentWriter {
         queue = new ArrayList<>();
         queuedBytes = 0;
         isSyncing = true;
+        writeGroup(target, group);
+    }
+
+    private void writeGroup(Segment target, List<Append> group) {
         List<Location> locations = new ArrayList<>();
         long groupOffset = target.getSizeBytes();
         for (Append append : group) {

@@ -93,15 +93,9 @@ final class RaftPeers implements Transport {
             // MicroRaft ignores this term, so a member with the longest log but an old term would never be elected.
             node.toFollower(envelope.term());
         }
-        if (envelope.body() instanceof Candidacy candidacy
-                && envelope.term() > node.state().term()
-                && isPreferred(sender, candidacy)) {
-            isYielding = true;
-        } else if (isYielding && envelope.body().equals(new Ballot(true, true))) {
-            // Members that time out together would grant each other's pre-votes, and then split the vote.
-            return;
+        if (passTieBreak(sender, envelope, node.state().term())) {
+            node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
         }
-        node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
     }
 
     /** Discards the acknowledgments and the vote of a restarted peer. MicroRaft has no public API for this. */
@@ -130,6 +124,17 @@ final class RaftPeers implements Transport {
         }
         lastAppendMillis.put(target, nowMillis);
         return false;
+    }
+
+    /**
+     * Returns false for a granted pre-vote after a preferred member's request. Members that time out together would
+     * otherwise grant each other's pre-votes, and then split the vote.
+     */
+    private boolean passTieBreak(Member sender, Envelope envelope, int localTerm) {
+        isYielding |= envelope.body() instanceof Candidacy candidacy
+                && envelope.term() > localTerm
+                && isPreferred(sender, candidacy);
+        return !(isYielding && envelope.body().equals(new Ballot(true, true)));
     }
 
     private boolean isPreferred(Member sender, Candidacy candidacy) {
