@@ -63,7 +63,7 @@ final class ReplicatedEngine implements AutoCloseable {
         runStages(stageCount);
         List<List<StepOutput>> outputs = replicas.stream()
                 .map(shards -> shards.stream()
-                        .map(shard -> StepOutput.decode(shard.finishStep().encode()))
+                        .map(shard -> shard.finishStep())
                         .toList())
                 .toList();
         assertThat(summarizeOutputs(outputs.getFirst())).isEqualTo(summarizeOutputs(outputs.getLast()));

@@ -10,7 +10,7 @@ import dev.lockstep.core.ValuePool;
  * the shards' deltas is consolidated too.
  *
  * @param rowCount the number of weighted rows; an update counts as two
- * @param checksum see {@link DeltaChecksum}
+ * @param checksum see {@link DeltaChecksum}; 0 in history and after filtering
  * @param bytes the rows in the format of {@link DeltaCodec}; replicas may order them differently
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -20,11 +20,5 @@ public record ViewDelta(int viewId, int rowCount, long checksum, byte[] bytes) {
         return DeltaCodec.decode(bytes, pool);
     }
 
-    public void writeTo(ByteWriter writer) {
-        writer.writeVarint(viewId).writeVarint(rowCount).writeLong(checksum).writeBytes(bytes);
-    }
-
-    public static ViewDelta readFrom(ByteReader reader) {
-        return new ViewDelta(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readLong(), reader.readBytes());
-    }
+    
 }

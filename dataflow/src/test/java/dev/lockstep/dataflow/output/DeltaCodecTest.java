@@ -58,19 +58,7 @@ final class DeltaCodecTest {
         assertThat(writer.getSize()).isLessThan(500 * (2 + 5 + 1) + 20);
     }
 
-    @Test
-    void stepOutputSkipsUnselectedViewsAndRefusesTruncatedBytes() {
-        List<ViewError> errors = List.of(new ViewError(1, ErrorCode.DIVISION_BY_ZERO, -2));
-        List<ViewDelta> deltas = List.of(new ViewDelta(1, 2, 3, new byte[40]), new ViewDelta(2, 4, 5, new byte[] {6}));
-        byte[] bytes = new StepOutput(7, 8, 0.5, deltas, errors).encode();
-        StepOutput output = StepOutput.decode(new ByteReader(bytes), viewId -> viewId == 2);
-        assertThat(output.errors()).isEqualTo(errors);
-        assertThat(output.deltas())
-                .usingRecursiveFieldByFieldElementComparator()
-                .containsExactly(deltas.getLast());
-        assertThatThrownBy(() -> StepOutput.decode(Arrays.copyOf(bytes, bytes.length - 1)))
-                .isInstanceOf(LockstepException.class);
-    }
+    
 
     private static List<List<Long>> listRows(Batch rows, ValuePool rowPool) {
         return IntStream.range(0, rows.getRowCount())
