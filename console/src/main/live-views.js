@@ -85,6 +85,7 @@ function reopenFeed() {
   const parameters = new URLSearchParams([
     ["views", views.map((view) => view.name).join(",")],
     ["min_interval_ms", String(MIN_INTERVAL_MILLIS)],
+    ["resumable", "true"],
     ["max_snapshot_rows", String(MAX_SNAPSHOT_ROWS)],
     ["access_token", getToken() ?? ""],
     ...views.filter((view) => view.filter).map((view) => [`filter.${view.name}`, view.filter]),

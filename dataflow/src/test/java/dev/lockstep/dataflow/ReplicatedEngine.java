@@ -62,9 +62,7 @@ final class ReplicatedEngine implements AutoCloseable {
         }
         runStages(stageCount);
         List<List<StepOutput>> outputs = replicas.stream()
-                .map(shards -> shards.stream()
-                        .map(shard -> shard.finishStep())
-                        .toList())
+                .map(shards -> shards.stream().map(shard -> shard.finishStep()).toList())
                 .toList();
         assertThat(summarizeOutputs(outputs.getFirst())).isEqualTo(summarizeOutputs(outputs.getLast()));
         return outputs.get(random.nextInt(REPLICA_COUNT));

@@ -1,11 +1,7 @@
 package dev.lockstep.dataflow.output;
 
-import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Hashing;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * What one shard publishes for one timestamp. A view has no delta at the
@@ -22,7 +18,6 @@ public record StepOutput(
         double backfillProgress,
         List<ViewDelta> deltas,
         List<ViewError> errors) {
-    
 
     /**
      * Returns a checksum that is independent of row order, so replicas agree on it. The sum over all shards is
@@ -41,6 +36,4 @@ public record StepOutput(
         }
         return checksum;
     }
-
-    
 }

@@ -1,8 +1,6 @@
 package dev.lockstep.dataflow.output;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ValuePool;
 
 /**
@@ -19,6 +17,4 @@ public record ViewDelta(int viewId, int rowCount, long checksum, byte[] bytes) {
     public Batch decodeRows(ValuePool pool) {
         return DeltaCodec.decode(bytes, pool);
     }
-
-    
 }

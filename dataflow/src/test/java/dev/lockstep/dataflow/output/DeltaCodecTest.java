@@ -1,17 +1,12 @@
 package dev.lockstep.dataflow.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -57,8 +52,6 @@ final class DeltaCodecTest {
         new DeltaCodec().encode(rows, pool, writer);
         assertThat(writer.getSize()).isLessThan(500 * (2 + 5 + 1) + 20);
     }
-
-    
 
     private static List<List<Long>> listRows(Batch rows, ValuePool rowPool) {
         return IntStream.range(0, rows.getRowCount())
