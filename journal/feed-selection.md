@@ -74,6 +74,16 @@ Filtering alone gained little, because CPU was not the limit: pages came from th
 queue, which restarted their catch-up, and the benchmark's own checker made a `BigDecimal` of every cell. Separate groups for
 dashboards, a mistake while history was unfiltered, are right now that the groups read different rows.
 
+The goal of 5 s is missed. Both gateways moved 85 to 100 MB of history a second, and the slower one had the largest downstream
+tables: 510 MB against 300 MB. The suspect is the gateway's event loop, which
+allocates each page twice. That was not confirmed, for lack of a quiet machine.
+
+## Large snapshots and subscribers that stop reading
+
+On a machine with a load average above 100, at scale 0.1 and 20,000 transactions/s, an HTTP snapshot of 2.3 million rows took
+7.3 s. At the same time 100 subscribers of a large view never read. All 100 were parked with only their cursor and queue, and
+the 200 other subscribers' answers were checked.
+
 ## Gateway failover
 
 The longest stall at an alerting service, at scale 1 on the 32-core machine, was 2.0 s before this work. With filtered history it was
