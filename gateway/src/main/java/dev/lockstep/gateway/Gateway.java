@@ -100,10 +100,10 @@ public final class Gateway implements Backend {
         return timeline.getStallMillis();
     }
 
-    /** Returns whether users can log in and timestamps are being published. */
+    /** Returns whether users can log in and current timestamps are being published. */
     public boolean isServing() {
         return getCachedCatalog().getVersion() > 0
-                && getPublishedTimestamp() > 0
+                && snapshots.isCaughtUp()
                 && getStallMillis() < MAX_HEALTHY_STALL_MILLIS;
     }
 

@@ -6,6 +6,7 @@ import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,12 @@ public final class SnapshotChooser {
 
     private static final Duration MAX_GATHER_DELAY = Duration.ofMillis(10);
 
+    private static final long MAX_PROBE_AGE_MILLIS = 10_000;
+
     private final Environment environment;
     private final CatalogCache catalogs;
     private final Timeline timeline;
-    private @Nullable Long freshAsOfMillis;
+    private volatile @Nullable Long freshAsOfMillis;
     private boolean isProbing;
     private long lastStrictTimestamp;
     private CompletableFuture<Void> gatherEnd = CompletableFuture.completedFuture(null);
@@ -38,6 +41,12 @@ public final class SnapshotChooser {
         this.catalogs = catalogs;
         this.timeline = timeline;
         environment.getScheduler().scheduleRepeating(PROBE_INTERVAL, this::sendProbe);
+    }
+
+    /** Returns whether a strict read has recently been possible, as it is not while the workers replay. Thread-safe. */
+    public boolean isCaughtUp() {
+        Long probeMillis = freshAsOfMillis;
+        return probeMillis != null && environment.getClock().getMonotonicMillis() - probeMillis < MAX_PROBE_AGE_MILLIS;
     }
 
     /** Returns an upper bound on the age of the published state. */
@@ -145,10 +154,12 @@ public final class SnapshotChooser {
                 catalogs.acquireStrictSnapshot(),
                 strict -> {
                     isProbing = false;
-                    timeline.awaitTimestamp(strict.timestamp())
-                            .thenRun(() -> freshAsOfMillis =
-                                    freshAsOfMillis == null ? sentMillis : Math.max(freshAsOfMillis, sentMillis));
+                    timeline.awaitTimestamp(strict.timestamp()).thenRun(() -> recordFreshness(sentMillis));
                 },
                 _ -> isProbing = false);
+    }
+
+    private void recordFreshness(long probeMillis) {
+        freshAsOfMillis = Math.max(probeMillis, Objects.requireNonNullElse(freshAsOfMillis, probeMillis));
     }
 }
