@@ -18,23 +18,23 @@ text columns are small integers; and it counts its output instead of encoding it
 ## Measured cost beside the roofline
 
 Scale 1, one thread, 15,000 transactions per timestamp, from `--profile` in a run at 172,000 transactions/s. The roofline was
-measured earlier on a machine of the same kind. Nanoseconds per transaction:
+measured earlier on a machine of the same kind. Times are nanoseconds per transaction. The shares are from the same profile at
+commit 02d1ded, on a machine that was too busy for its absolute times to be comparable.
 
-| Work | Roofline | Lockstep | Why it is more |
-|---|---|---|---|
-| Decoding, account update, postings table | 135 | 580 | Decoding, undo log, dirty bits; an index and a row are two cache misses |
-| Postings, kept by account | 94 | 590 | An append, its later consolidation, and a probe of the pre-joined accounts |
-| `customer_balance` | 141 | 360 | Two misses, undo log, encoded output |
-| `branch_balance` family | 103 | 500 | Summed once before the exchange and once in each of two aggregates |
-| `branch_flow` family | 130 | 410 | The same, with an undo entry for each changed sum |
-| Counterparty and exposure views | 190 | 740 | Two top-k operators and a sink each store their own copy of the exposures |
-| Balances joined with customers and branches; postings with branches | none | 740 | The roofline pre-joins both, and handles no change of either |
-| Everything else | 491 | 1,900 | About 130 small operators, the largest under 210 |
-| Total | 1,284 | 5,820 | |
+| Work | Roofline | First version | Share of the time now | Why it is more |
+|---|---|---|---|---|
+| Decoding, account update, postings table | 135 | 580 | 13% | Decoding, undo log, dirty bits; an index and a row are two cache misses |
+| Postings, kept by account | 94 | 590 | 11% | An append, its later consolidation, and a probe of the pre-joined accounts |
+| `customer_balance` | 141 | 360 | 6% | Two misses, undo log, encoded output |
+| `branch_balance` family | 103 | 500 | 8% | Summed once before the exchange and once in each of two aggregates |
+| `branch_flow` family | 130 | 410 | 7% | The same, with an undo entry for each changed sum |
+| Counterparty and exposure views | 190 | 740 | 12% | Two top-k operators and a sink each store their own copy of the exposures |
+| Balances joined with customers and branches; postings with branches | none | 740 | 11% | The roofline pre-joins both, and handles no change of either |
+| Everything else | 491 | 1,900 | 33% | About 130 small operators, the largest under 210 |
+| Total | 1,284 | 5,820 | 100% | |
 
 In a sampled profile, loads that miss the cache take about 25% of the time, and the heap hash tables that sum a timestamp's
-rows about 12%. With 8 threads the shards also wait for each other for about a quarter of each step: one shard holds the
-clearing account, one the euro rate's join, and one the global top 20.
+rows about 12%. [thread-scaling.md](thread-scaling.md) covers the time that several shards lose in waiting.
 
 ## What changed the figure
 
