@@ -49,6 +49,11 @@ template for the text before the constant and runs without a thread; the 0.33 co
 workers lag, strict reads also wait up to 10 ms for each other. That gain was not measured by itself. HTTP and the PostgreSQL
 protocol still parse and bind each query.
 
+What went wrong: the reply was sent from a future's continuation. If a query on a virtual thread had finished before the event loop
+attached it, the loop wrote the end of the result directly, ahead of the pages in its task queue, and the client saw no rows. The
+benchmark's final check caught it once, at 750,000 transactions/s. A delay of up to 300 ms injected at that point failed four
+of six client tests, and none once the reply was always queued. No permanent test forces that interleaving.
+
 ## A thousand new snapshots
 
 The storm cost each worker a core for 10 s, and half of that was walking the undo entries of hot rows, which grow with the

@@ -96,6 +96,10 @@ final class RequestSession {
         return CompletableFuture.supplyAsync(request, Thread::startVirtualThread);
     }
 
+    /**
+     * The reply always goes through the event loop's task queue, behind the pages that a virtual thread has put there.
+     * If the request had already finished, a direct write from the event loop would overtake them.
+     */
     private void replyWhenDone(long requestId, Supplier<CompletableFuture<Message>> request) {
         try {
             connection.context.acquireRequestPermit();
@@ -103,13 +107,18 @@ final class RequestSession {
             connection.sendMessage(Message.Failure.of(requestId, refusal));
             return;
         }
-        CompletableFuture.completedFuture(request).thenCompose(Supplier::get).whenComplete((reply, failure) -> {
-            connection.context.requestPermits().release();
-            connection.sendMessage(
-                    failure == null
-                            ? reply
-                            : Message.Failure.of(requestId, ConnectionContext.describeFailure(failure)));
-        });
+        CompletableFuture.completedFuture(request)
+                .thenCompose(Supplier::get)
+                .whenCompleteAsync(
+                        (reply, failure) -> {
+                            connection.context.requestPermits().release();
+                            connection.sendMessage(
+                                    failure == null
+                                            ? reply
+                                            : Message.Failure.of(
+                                                    requestId, ConnectionContext.describeFailure(failure)));
+                        },
+                        connection.channel.eventLoop());
     }
 
     private Message sendResult(long requestId, PointQueries.Result result) {
