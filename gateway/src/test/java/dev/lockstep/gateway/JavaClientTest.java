@@ -25,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.time.Duration;
+import dev.lockstep.client.QueryOptions;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,23 @@ class JavaClientTest {
         assertThat(client.query("SELECT * FROM " + tableName).toList())
                 .containsExactly(List.of(1L, new BigDecimal("3.50"), "changed"));
         assertThat(client.getLastSequence(tableName)).isEqualTo(2);
+    }
+
+    @Test
+    void returnsItsOwnWriteToConcurrentReadsOfEveryMode() {
+        long timestamp;
+        try (Producer producer = client.createProducer(tableName)) {
+            timestamp = insertRows(producer, 1, 2, null).join().timestamp();
+        }
+        assertThat(queryTotal()).containsExactly(2L, new BigDecimal("2.00"));
+        List<QueryOptions> modes = List.of(
+                QueryOptions.STRICT, QueryOptions.asOf(timestamp), QueryOptions.withMaxStaleness(Duration.ofHours(1)));
+
+        IntStream.range(0, 300).parallel().forEach(index -> {
+            var result = client.query(List.of("SELECT * FROM " + totalView), modes.get(index % modes.size()));
+            assertThat(result.timestamp()).isGreaterThanOrEqualTo(timestamp);
+            assertThat(result.results().getFirst().toList()).containsExactly(List.of(2L, new BigDecimal("2.00")));
+        });
     }
 
     @Test
