@@ -1,8 +1,8 @@
 package dev.lockstep.dataflow;
 
-import static dev.lockstep.dataflow.PlanParts.call;
-import static dev.lockstep.dataflow.PlanParts.literal;
-import static dev.lockstep.dataflow.PlanParts.number;
+import static dev.lockstep.dataflow.PlanFixtures.call;
+import static dev.lockstep.dataflow.PlanFixtures.literal;
+import static dev.lockstep.dataflow.PlanFixtures.number;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,7 +88,7 @@ final class QueryExecutorTest {
         for (Operator operator : operators) {
             node = builder.add(operator, node);
         }
-        builder.add(PlanParts.createSink(0, List.of(number(0)), List.of(), false), node);
+        builder.add(PlanFixtures.createSink(0, List.of(number(0)), List.of(), false), node);
         Batch numbers = new Batch(1);
         LongStream.range(0, limit).forEach(value -> numbers.appendRow(new long[] {value}, 1));
         try (QueryMemory.Reservation reservation = memory.openReservation();

@@ -1,11 +1,11 @@
 package dev.lockstep.dataflow;
 
-import static dev.lockstep.dataflow.PlanParts.call;
-import static dev.lockstep.dataflow.PlanParts.column;
-import static dev.lockstep.dataflow.PlanParts.literal;
-import static dev.lockstep.dataflow.PlanParts.number;
-import static dev.lockstep.dataflow.PlanParts.text;
-import static dev.lockstep.dataflow.PlanParts.toBigint;
+import static dev.lockstep.dataflow.PlanFixtures.call;
+import static dev.lockstep.dataflow.PlanFixtures.column;
+import static dev.lockstep.dataflow.PlanFixtures.literal;
+import static dev.lockstep.dataflow.PlanFixtures.number;
+import static dev.lockstep.dataflow.PlanFixtures.text;
+import static dev.lockstep.dataflow.PlanFixtures.toBigint;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;

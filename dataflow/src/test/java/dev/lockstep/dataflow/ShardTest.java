@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow;
 
-import static dev.lockstep.dataflow.PlanParts.call;
-import static dev.lockstep.dataflow.PlanParts.createSink;
-import static dev.lockstep.dataflow.PlanParts.literal;
-import static dev.lockstep.dataflow.PlanParts.number;
-import static dev.lockstep.dataflow.PlanParts.toBigint;
+import static dev.lockstep.dataflow.PlanFixtures.call;
+import static dev.lockstep.dataflow.PlanFixtures.createSink;
+import static dev.lockstep.dataflow.PlanFixtures.literal;
+import static dev.lockstep.dataflow.PlanFixtures.number;
+import static dev.lockstep.dataflow.PlanFixtures.toBigint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -162,7 +162,7 @@ final class ShardTest {
                     new Operator.Window(List.of(0), List.of(new SortKey(number(1), false, false)), List.of(total));
             PhysicalNode sums = builder.add(window, scanByKey(builder, FACTS));
             builder.add(
-                    createSink(SUM_VIEW, List.of(number(0), toBigint(PlanParts.column(sums, 2))), List.of(), false),
+                    createSink(SUM_VIEW, List.of(number(0), toBigint(PlanFixtures.column(sums, 2))), List.of(), false),
                     sums);
         });
         try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), random)) {
@@ -390,7 +390,8 @@ final class ShardTest {
                 builder.add(new Operator.Combine(List.of(number(0)), List.of(sum), true), scanByKey(builder, FACTS));
         PhysicalNode sums = builder.add(new Operator.Aggregate(), combined);
         builder.add(
-                createSink(SUM_VIEW, List.of(number(0), toBigint(PlanParts.column(sums, 2))), List.of(0), true), sums);
+                createSink(SUM_VIEW, List.of(number(0), toBigint(PlanFixtures.column(sums, 2))), List.of(0), true),
+                sums);
     }
 
     private static PhysicalNode scanByKey(PhysicalPlanBuilder builder, TableDefinition table) {

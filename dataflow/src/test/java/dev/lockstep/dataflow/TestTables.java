@@ -95,8 +95,8 @@ final class TestTables {
         if (table.hasPrimaryKey()) {
             builder.addChange(ChangeShape.forDelete(table), id);
         } else {
-            builder.addChange(
-                    ChangeShape.forDeleteWhere(table, PlanParts.call("=", PlanParts.number(0), PlanParts.literal(id))));
+            builder.addChange(ChangeShape.forDeleteWhere(
+                    table, PlanFixtures.call("=", PlanFixtures.number(0), PlanFixtures.literal(id))));
         }
     }
 

@@ -24,11 +24,11 @@ public sealed interface Expression {
     DataType type();
 
     /** Returns the direct operands. */
-    default List<Expression> children() {
+    default List<Expression> getChildren() {
         return List.of();
     }
 
-    /** Returns this node with other operands, which must have the number and the types of {@link #children()}. */
+    /** Returns this node with other operands, which must have the number and the types of {@link #getChildren()}. */
     default Expression withChildren(List<Expression> children) {
         return this;
     }
@@ -71,7 +71,7 @@ public sealed interface Expression {
         }
 
         @Override
-        public List<Expression> children() {
+        public List<Expression> getChildren() {
             return arguments;
         }
 
@@ -84,7 +84,7 @@ public sealed interface Expression {
     /** A conversion to {@code type}. Text that is too long for a varchar is an error, as in an assignment. */
     record Cast(Expression operand, DataType type) implements Expression {
         @Override
-        public List<Expression> children() {
+        public List<Expression> getChildren() {
             return List.of(operand);
         }
 
@@ -105,7 +105,7 @@ public sealed interface Expression {
 
         /** Returns each branch's condition and result, and then {@code otherwise}. */
         @Override
-        public List<Expression> children() {
+        public List<Expression> getChildren() {
             List<Expression> children = new ArrayList<>();
             for (When branch : branches) {
                 children.add(branch.condition());
@@ -132,7 +132,7 @@ public sealed interface Expression {
         }
 
         @Override
-        public List<Expression> children() {
+        public List<Expression> getChildren() {
             return operands;
         }
 
@@ -152,7 +152,7 @@ public sealed interface Expression {
         }
 
         @Override
-        default List<Expression> children() {
+        default List<Expression> getChildren() {
             return operands();
         }
     }

@@ -60,7 +60,7 @@ public final class ExpressionCodec {
     private static void writeNode(Expression expression, ByteWriter writer, int depth) {
         checkDepth(depth);
         expression.type().writeTo(writer);
-        writer.writeList(expression.children(), (child, _) -> writeNode(child, writer, depth + 1));
+        writer.writeList(expression.getChildren(), (child, _) -> writeNode(child, writer, depth + 1));
         switch (expression) {
             case ColumnReference column -> writer.writeEnum(Tag.COLUMN).writeVarint(column.index());
             case Literal literal -> writeLiteral(literal, writer.writeEnum(Tag.LITERAL));

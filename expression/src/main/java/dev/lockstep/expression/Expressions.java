@@ -82,7 +82,7 @@ public final class Expressions {
 
     /** Rewrites bottom-up: {@code rule} sees each node after its operands, and must preserve the node's type. */
     public static Expression transform(Expression expression, UnaryOperator<Expression> rule) {
-        List<Expression> children = expression.children();
+        List<Expression> children = expression.getChildren();
         if (children.isEmpty()) {
             return rule.apply(expression);
         }
@@ -127,14 +127,14 @@ public final class Expressions {
     /** Visits every node, each before its operands. */
     public static void forEachNode(Expression expression, Consumer<Expression> visitor) {
         visitor.accept(expression);
-        for (Expression child : expression.children()) {
+        for (Expression child : expression.getChildren()) {
             forEachNode(child, visitor);
         }
     }
 
     public static boolean containsNode(Expression expression, Predicate<Expression> predicate) {
         return predicate.test(expression)
-                || expression.children().stream().anyMatch(child -> containsNode(child, predicate));
+                || expression.getChildren().stream().anyMatch(child -> containsNode(child, predicate));
     }
 
     public static boolean containsNow(Expression expression) {
@@ -147,7 +147,7 @@ public final class Expressions {
             case Failure _ -> true;
             case Call call -> Lowering.lowerCall(call).canFail();
             case Cast cast -> Lowering.lowerCast(cast).canFail();
-            default -> expression.children().stream().anyMatch(Expressions::isFallible);
+            default -> expression.getChildren().stream().anyMatch(Expressions::isFallible);
         };
     }
 

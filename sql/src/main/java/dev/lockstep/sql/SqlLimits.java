@@ -56,7 +56,7 @@ public final class SqlLimits {
     private static int countNodes(Expression expression, int precedingCount) {
         int count = precedingCount + 1;
         checkLimit("expression node count", count, MAX_EXPRESSION_NODE_COUNT);
-        for (Expression child : expression.children()) {
+        for (Expression child : expression.getChildren()) {
             count = countNodes(child, count);
         }
         return count;

@@ -47,11 +47,11 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
             long word = Evaluator.evaluateConstant(literal, pool);
             return Words.isHandle(word) ? null : createConstant(word);
         }
-        if (expression.children().size() > MAX_OPERAND_COUNT) {
+        if (expression.getChildren().size() > MAX_OPERAND_COUNT) {
             return null;
         }
         List<VectorFunction> operands = new ArrayList<>();
-        for (Expression child : expression.children()) {
+        for (Expression child : expression.getChildren()) {
             VectorFunction operand = tryCreate(child, pool);
             if (operand == null) {
                 return null;

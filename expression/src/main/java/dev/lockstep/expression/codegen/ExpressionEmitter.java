@@ -67,7 +67,7 @@ public final class ExpressionEmitter {
     public static boolean fitsInMethod(Collection<? extends Expression> expressions) {
         Set<Expression> nodes = new HashSet<>();
         expressions.forEach(expression -> Expressions.forEachNode(expression, nodes::add));
-        return nodes.stream().mapToInt(node -> node.children().size()).sum() <= MAX_NODE_COUNT;
+        return nodes.stream().mapToInt(node -> node.getChildren().size()).sum() <= MAX_NODE_COUNT;
     }
 
     /** Appends the statements, and returns the local variable or literal that holds the expression's word. */

@@ -40,7 +40,7 @@ public final class ConstantFolder {
     }
 
     private static boolean hasConstantOperands(Expression node) {
-        for (Expression child : node.children()) {
+        for (Expression child : node.getChildren()) {
             if (!(child instanceof Literal || child instanceof Failure)) {
                 return false;
             }

@@ -36,7 +36,7 @@ final class EvaluatorFactory {
             case Failure failure -> createConstant(Words.fromError(failure.code()));
             case Call call -> createInvocation(Lowering.lowerCall(call));
             case Cast cast -> createInvocation(Lowering.lowerCast(cast));
-            case Case conditional -> createCase(createEvaluators(conditional.children()));
+            case Case conditional -> createCase(createEvaluators(conditional.getChildren()));
             case Coalesce coalesce -> createCoalesce(createEvaluators(coalesce.operands()));
             case And and -> createConnective(createEvaluators(and.operands()), Words.FALSE);
             case Or or -> createConnective(createEvaluators(or.operands()), Words.TRUE);

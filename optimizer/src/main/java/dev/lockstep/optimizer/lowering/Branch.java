@@ -108,7 +108,7 @@ record Branch(RowStream stream, int level, List<ChainRequest> requests) {
         needs.keys()
                 .removeIf(key -> ErrorChecks.isCheck(key)
                         && !requiredKeys.contains(key)
-                        && keys.contains(key.children().getFirst()));
+                        && keys.contains(key.getChildren().getFirst()));
         needs.measures()
                 .removeIf(measure -> measure.getExpressions().stream()
                         .allMatch(part -> Scalars.isComputable(part, needs.keys()::contains)));

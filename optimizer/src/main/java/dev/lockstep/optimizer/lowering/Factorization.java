@@ -22,7 +22,7 @@ record Factorization(Expression base, List<Expression> factors) {
         List<Factorization> all = new ArrayList<>(List.of(new Factorization(term, List.of())));
         while (isExactProduct(all.getLast().base)) {
             Factorization last = all.getLast();
-            List<Expression> operands = last.base.children().stream()
+            List<Expression> operands = last.base.getChildren().stream()
                     .sorted(Comparator.comparingInt(Factorization::getFirstSource))
                     .toList();
             all.add(new Factorization(
@@ -34,7 +34,7 @@ record Factorization(Expression base, List<Expression> factors) {
     /** Returns the operands of nested exact products, of which one is NULL if and only if {@code term} is. */
     static List<Expression> listOperands(Expression term) {
         return isExactProduct(term)
-                ? term.children().stream()
+                ? term.getChildren().stream()
                         .flatMap(operand -> listOperands(operand).stream())
                         .toList()
                 : List.of(term);

@@ -41,7 +41,7 @@ public final class ErrorChecks {
         if (!isCheck(predicate)) {
             return predicate;
         }
-        Expression value = predicate.children().getFirst();
+        Expression value = predicate.getChildren().getFirst();
         if (value instanceof Literal) {
             return Expressions.TRUE;
         }
@@ -81,7 +81,7 @@ public final class ErrorChecks {
         return expressions.stream()
                 .anyMatch(expression -> isError.test(expression)
                         || ((expression instanceof Call || expression instanceof Cast)
-                                && propagatesError(expression.children(), isError)));
+                                && propagatesError(expression.getChildren(), isError)));
     }
 
     /**

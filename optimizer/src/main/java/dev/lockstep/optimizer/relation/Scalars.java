@@ -84,7 +84,7 @@ public final class Scalars {
         if (expression instanceof ColumnReference reference) {
             action.accept(reference);
         }
-        expression.children().forEach(child -> forEachColumn(child, action));
+        expression.getChildren().forEach(child -> forEachColumn(child, action));
     }
 
     /** Replaces each outermost subexpression for which {@code replacer} returns a value. */
@@ -93,7 +93,7 @@ public final class Scalars {
         if (replacement != null) {
             return replacement;
         }
-        return expression.withChildren(mapAll(expression.children(), child -> replace(child, replacer)));
+        return expression.withChildren(mapAll(expression.getChildren(), child -> replace(child, replacer)));
     }
 
     public static Expression mapColumns(Expression expression, Function<ColumnReference, Expression> mapper) {
@@ -117,7 +117,7 @@ public final class Scalars {
     public static void collectAvailableParts(Expression expression, int lastSource, Set<Expression> parts) {
         BitSet sources = getSources(expression);
         if (sources.length() > lastSource + 1 || isDeferred(expression)) {
-            expression.children().forEach(child -> collectAvailableParts(child, lastSource, parts));
+            expression.getChildren().forEach(child -> collectAvailableParts(child, lastSource, parts));
         } else if (!sources.isEmpty()) {
             parts.add(expression);
         }
@@ -133,11 +133,14 @@ public final class Scalars {
     public static boolean isComputable(Expression expression, Predicate<Expression> isKnown) {
         return isKnown.test(expression)
                 || (!(expression instanceof ColumnReference)
-                        && expression.children().stream().allMatch(child -> isComputable(child, isKnown)));
+                        && expression.getChildren().stream().allMatch(child -> isComputable(child, isKnown)));
     }
 
     public static int countNodes(Expression expression) {
-        return 1 + expression.children().stream().mapToInt(Scalars::countNodes).sum();
+        return 1
+                + expression.getChildren().stream()
+                        .mapToInt(Scalars::countNodes)
+                        .sum();
     }
 
     /** Returns the operand of a cast that leaves every word unchanged, and any other expression as it is. */

@@ -59,7 +59,7 @@ final class Barriers {
     private static int countColumnReferences(Expression expression) {
         return expression instanceof ColumnReference
                 ? 1
-                : expression.children().stream()
+                : expression.getChildren().stream()
                         .mapToInt(Barriers::countColumnReferences)
                         .sum();
     }

@@ -64,7 +64,7 @@ final class Conjuncts {
                 .filter(conjunct -> conjunct instanceof Call call
                         && call.function() == ScalarFunction.EQUAL
                         && call.arguments().contains(column))
-                .flatMap(conjunct -> conjunct.children().stream())
+                .flatMap(conjunct -> conjunct.getChildren().stream())
                 .filter(operand ->
                         operand instanceof ColumnReference && operand.type().equals(column.type()))
                 .toList();

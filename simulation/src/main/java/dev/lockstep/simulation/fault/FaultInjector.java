@@ -70,32 +70,32 @@ public final class FaultInjector {
         while (simulation.getNanos() < endNanos) {
             saveDiskSnapshots();
             simulation.runFor(Duration.ofNanos(random.nextLong(2_000_000 * meanGapMillis)));
-            injectFault(pickElement(enabledFaults), pickVictim());
+            injectFault(pickElement(enabledFaults), pickTarget());
         }
         simulation.runFor(drawOutage());
         List.copyOf(pendingUndos).forEach(this::runUndo);
         addHistory("all faults end");
     }
 
-    private void injectFault(Fault fault, SimulatedNode victim) {
-        addHistory(fault + " " + victim.getAddress());
+    private void injectFault(Fault fault, SimulatedNode target) {
+        addHistory(fault + " " + target.getAddress());
         switch (fault) {
-            case KILL -> stopNode(victim, SimulatedNode::kill);
-            case POWER_LOSS -> stopNode(victim, SimulatedNode::losePower);
+            case KILL -> stopNode(target, SimulatedNode::kill);
+            case POWER_LOSS -> stopNode(target, SimulatedNode::losePower);
             case MASS_POWER_LOSS ->
-                (random.nextBoolean() ? cluster.getNodes() : cluster.getNodes(cluster.getRole(victim)))
+                (random.nextBoolean() ? cluster.getNodes() : cluster.getNodes(cluster.getRole(target)))
                         .forEach(node -> stopNode(node, SimulatedNode::losePower));
-            case PAUSE -> applyTemporarily(victim::pause, victim::resume);
-            case PARTITION, ONE_WAY_PARTITION -> partitionNetwork(victim, fault == Fault.ONE_WAY_PARTITION);
+            case PAUSE -> applyTemporarily(target::pause, target::resume);
+            case PARTITION, ONE_WAY_PARTITION -> partitionNetwork(target, fault == Fault.ONE_WAY_PARTITION);
             case UNRELIABLE_NETWORK -> degradeNetwork();
-            case SLOW_MACHINE -> slowMachine(victim);
-            case CLOCK_JUMP -> jumpClock(victim);
+            case SLOW_MACHINE -> slowMachine(target);
+            case CLOCK_JUMP -> jumpClock(target);
             case FULL_DISK ->
                 applyTemporarily(
-                        () -> victim.getDisk()
-                                .setCapacityBytes(victim.getDisk().getUsedBytes() + random.nextInt(2_000)),
-                        () -> victim.getDisk().setCapacityBytes(1L << 40));
-            case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_FILE, DESTROYED_MACHINE -> loseData(fault, victim);
+                        () -> target.getDisk()
+                                .setCapacityBytes(target.getDisk().getUsedBytes() + random.nextInt(2_000)),
+                        () -> target.getDisk().setCapacityBytes(1L << 40));
+            case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_FILE, DESTROYED_MACHINE -> loseData(fault, target);
             case DISK_LOSS_AT_FAILOVER -> cluster.findLeader().ifPresent(this::loseDiskAtFailover);
         }
     }
@@ -109,13 +109,13 @@ public final class FaultInjector {
         });
     }
 
-    private void partitionNetwork(SimulatedNode victim, boolean isOneWay) {
+    private void partitionNetwork(SimulatedNode target, boolean isOneWay) {
         double companionProbability = random.nextInt(3) * 0.25;
         List<Address> inside = new ArrayList<>();
         List<Address> outside = new ArrayList<>();
         for (SimulatedNode node : cluster.getNodes()) {
             // Some machines are on neither side and reach both.
-            if (node == victim || random.nextDouble() < companionProbability) {
+            if (node == target || random.nextDouble() < companionProbability) {
                 inside.add(node.getAddress());
             } else if (random.nextInt(8) > 0) {
                 outside.add(node.getAddress());
@@ -224,12 +224,12 @@ public final class FaultInjector {
     }
 
     /** Picks each role equally often, and the leader for half of the sequencers' share. */
-    private SimulatedNode pickVictim() {
+    private SimulatedNode pickTarget() {
         NodeRole role = pickElement(List.of(NodeRole.values()));
-        SimulatedNode victim = pickElement(cluster.getNodes(role));
+        SimulatedNode target = pickElement(cluster.getNodes(role));
         return role == NodeRole.SEQUENCER && random.nextBoolean()
-                ? cluster.findLeader().orElse(victim)
-                : victim;
+                ? cluster.findLeader().orElse(target)
+                : target;
     }
 
     private void applyTemporarily(Runnable fault, Runnable undo) {

@@ -105,7 +105,8 @@ public final class Plans {
                 .filter(conjunct -> conjunct instanceof Call call
                         && call.function() == ScalarFunction.EQUAL
                         && call.arguments().contains(operand))
-                .map(equality -> equality.children().get(1 - equality.children().indexOf(operand)));
+                .map(equality ->
+                        equality.getChildren().get(1 - equality.getChildren().indexOf(operand)));
     }
 
     public static List<Expression> normalizeKeys(List<Expression> keys) {

@@ -56,7 +56,7 @@ public final class Variables {
         if (expression instanceof ColumnReference reference && isVariable(reference)) {
             variables.add(reference);
         }
-        expression.children().forEach(child -> collect(child, variables));
+        expression.getChildren().forEach(child -> collect(child, variables));
     }
 
     /** Replaces every column reference, positional or variable, by the result of {@code mapper}. */

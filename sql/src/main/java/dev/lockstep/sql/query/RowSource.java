@@ -116,7 +116,9 @@ final class RowSource {
         if (position != null) {
             return new ColumnReference(position, expression.type());
         }
-        return expression.children().isEmpty() ? expression : expression.withChildren(lowerAll(expression.children()));
+        return expression.getChildren().isEmpty()
+                ? expression
+                : expression.withChildren(lowerAll(expression.getChildren()));
     }
 
     List<Expression> lowerAll(List<Expression> expressions) {
@@ -159,7 +161,7 @@ final class RowSource {
 
     private boolean tryJoinExistence(Expression conjunct) {
         boolean negated = conjunct instanceof Call call && call.function() == ScalarFunction.NOT;
-        Expression operand = negated ? conjunct.children().getFirst() : conjunct;
+        Expression operand = negated ? conjunct.getChildren().getFirst() : conjunct;
         if (operand instanceof ColumnReference variable
                 && isPendingSubquery(variable)
                 && context.getDefinition(variable) instanceof Existence existence) {

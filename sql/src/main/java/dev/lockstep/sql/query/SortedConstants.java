@@ -31,15 +31,15 @@ final class SortedConstants {
         if (comparisons.size() <= MAX_PLAIN_COUNT || !isEqualityWithConstant(comparisons.getFirst())) {
             return Expressions.or(comparisons);
         }
-        Expression operand = comparisons.getFirst().children().getFirst();
+        Expression operand = comparisons.getFirst().getChildren().getFirst();
         Map<Boolean, List<Expression>> bySearchability = comparisons.stream()
                 .collect(Collectors.partitioningBy(comparison -> isEqualityWithConstant(comparison)
-                        && comparison.children().getFirst().equals(operand)));
+                        && comparison.getChildren().getFirst().equals(operand)));
         ValuePool pool = new ValuePool();
         WordComparator comparator = WordComparator.forType(operand.type());
         Map<Long, Expression> equalities = new TreeMap<>((left, right) -> comparator.compare(left, right, pool));
         for (Expression equality : bySearchability.getOrDefault(true, List.of())) {
-            equalities.put(Evaluator.evaluateConstant(equality.children().getLast(), pool), equality);
+            equalities.put(Evaluator.evaluateConstant(equality.getChildren().getLast(), pool), equality);
         }
         return Expressions.or(Plans.concatenate(
                 List.of(createSearch(List.copyOf(equalities.values()))),
@@ -52,7 +52,7 @@ final class SortedConstants {
         }
         int middle = sortedEqualities.size() / 2;
         Expression isBelow =
-                new Call(ScalarFunction.LESS, sortedEqualities.get(middle).children(), DataType.BOOLEAN);
+                new Call(ScalarFunction.LESS, sortedEqualities.get(middle).getChildren(), DataType.BOOLEAN);
         When lowerHalf = new When(isBelow, createSearch(sortedEqualities.subList(0, middle)));
         return new Case(
                 List.of(lowerHalf),

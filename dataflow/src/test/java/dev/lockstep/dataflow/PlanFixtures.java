@@ -11,8 +11,8 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.List;
 
 /** Short forms of the expressions and operators that test plans are made of. */
-final class PlanParts {
-    private PlanParts() {}
+final class PlanFixtures {
+    private PlanFixtures() {}
 
     static Expression number(int column) {
         return new Expression.ColumnReference(column, DataType.BIGINT);
