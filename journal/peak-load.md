@@ -1,0 +1,33 @@
+# The main job at the peak load
+
+## Problem
+
+At scale 1, with 300,000 transactions/s and 5,000 subscribers on one 32-core machine, the visible p99 was 665 to 2,548 ms on
+the disk and 120 ms in `/dev/shm`, on 12 to 15 cores. The goal is 100 ms on 12 cores.
+
+## Steps
+
+Each row is `bin/lockstep bench --scale 1` or `benchmarks/cluster.sh` on an otherwise idle 32-core virtual machine. Only the first
+two rows alternated, so only their difference is one change's own gain. The other changes were measured by themselves at a smaller
+size, in the linked entries.
+
+| Commit | What it adds | Length | Visible p99, ms | Cores: workers, gateways, log, sequencers |
+|---|---|---|---|---|
+| 59d31a7 | | 40 s | 752, 583, 965 | 13.4, 12.0, 11.9; in the median run 6.6, 3.0, 1.5, 0.9 |
+| fec03cc | [Direct I/O, lanes and paced deletion](disk-access.md) | 40 s | 85, 85, 93 | 12.4, 12.3, 12.1; in the median run 6.9, 3.1, 1.3, 0.9 |
+| e6c5e98 | [Batched input](ingest-cost.md), [selection on the workers](feed-selection.md), [operators by column](compute-benchmark.md) | 25 s | 90 | 10.8: 6.4, 3.2, 0.7, 0.5 |
+| 1a5efaf | Cheaper feed writes and [smaller checkpoints](checkpoints.md), every 10 s | 120 s | 105 | 10.7: 7.0, 2.4, 0.9, 0.5 |
+
+[performance.md](../docs/performance.md) has the current figures.
+
+## What misled, and what remains
+
+- **The host matters more than most changes.** One run of ce40a22 had a p50 of 247 ms and a p99 of 598 ms. Its virtual CPUs had waited
+  1,279 s for the host, against 3,611 s of work; in the good runs they wait 1 to 50 s. A step has six barriers across six threads, so one
+  descheduled thread delays it all. Without that counter, the run would have been blamed on the new pacing.
+- **Selecting rows on the workers did not lower the gateways' CPU on one machine**, which stayed above 3 cores at e6c5e98. A profile
+  showed decoding at 0.14 cores of a gateway's 1.8, behind strict lookups, socket writes and ingest. It is what lets one-core gateways work.
+- **The slowest seconds follow the load.** In the run of 1a5efaf the highest latency of each second was 88 to 207 ms for the first 16 s,
+  and 70 to 141 ms afterwards. The checkpoint of the loaded 15 GB is the suspected cause.
+- **A load sweep found a wrong answer** that no test had: at 750,000 transactions/s, one query of the Java client returned no rows.
+  [feed-selection.md](feed-selection.md) has the cause.
