@@ -89,6 +89,15 @@ still uses every worker that is not started with `--spare`.
 The sequencers went through 20 terms in 25 s, with leaders that lasted between 20 ms and 4 s, presumably because cold one-core JVMs answer 200
 nodes' handshakes and heartbeats on the event loop that also runs Raft. The election backoff ends it. It delayed the restore by about 7 s and was left.
 
+## 1,000 machines
+
+The first attempt worked. Three changes were made for it beforehand, by arithmetic and not measured: workers without a layout report less often (900 would
+have sent each sequencer 3,600 heartbeats a second), background calls probe for a leader less often, and idle connections are probed every
+20 s, because the tunnel delays the first packet to a peer after 30 s of silence. The simulation of 1,000 nodes ran first.
+
+A step took about 150 ms for 30 hops, so 5 ms a hop as on 200 machines, and about the same without any input: at this size a step is all
+latency. Timestamps stopped for over half a minute while the nodes joined, and the next limit is the leader, whose core was 88% busy or withheld.
+
 ## Rejected on paper
 
 - **Pipelining every stage**, with one exchange that carries stage `k` of timestamp `t - k`. Timestamps would be five times as
