@@ -52,7 +52,12 @@ protocol still parse and bind each query.
 What went wrong: the reply was sent from a future's continuation. If a query on a virtual thread had finished before the event loop
 attached it, the loop wrote the end of the result directly, ahead of the pages in its task queue, and the client saw no rows. The
 benchmark's final check caught it once, at 750,000 transactions/s. A delay of up to 300 ms injected at that point failed four
-of six client tests, and none once the reply was always queued. No permanent test forces that interleaving.
+of six client tests, and none once the reply was always queued. `ReplyOrderTest` passes each page through the task
+queue, as a write from a virtual thread does, and fails without the change.
+
+A review found a second fault. The template was taken from the plan of the first constant. If a plain view had the filter `id = 2`
+and the first query asked for `id = 2`, the two predicates merged, and later constants replaced the view's filter and returned rows
+outside the view. A template now needs the same plan for two different constants.
 
 ## A thousand new snapshots
 

@@ -66,6 +66,33 @@ class PointQueriesTest {
         assertThat(runQuery(session.getUserName(), query)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT name FROM second_row WHERE id = %d",
+                "SELECT name FROM second_row WHERE 2 = %d",
+                "SELECT id FROM named_row WHERE name = '%d'"
+            })
+    void keepsTheFilterOfAViewThatHasTheFirstConstant(String format) {
+        Scripts.runScript(session, """
+                INSERT INTO t VALUES (4, 50, '2'), (5, 60, '1');
+                CREATE VIEW second_row AS SELECT * FROM t WHERE id = 2;
+                CREATE VIEW named_row AS SELECT * FROM t WHERE name = '2';
+                """);
+        for (int constant : List.of(2, 1)) {
+            String query = format.formatted(constant);
+            List<String> expected = Scripts.runScript(session, query);
+            assertThat(runQuery(session.getUserName(), query)).isIn(Optional.empty(), Optional.of(expected));
+        }
+    }
+
+    @Test
+    void answersThroughAViewWithoutAFilter() {
+        Scripts.runScript(session, "CREATE VIEW renamed AS SELECT small AS amount, id AS code FROM t");
+        assertThat(runQuery(session.getUserName(), "SELECT amount FROM renamed WHERE code = 2"))
+                .contains(List.of("20"));
+    }
+
     @Test
     void followsTheGrantsOfEachUser() {
         String query = "SELECT small FROM t WHERE id = 1";

@@ -80,7 +80,7 @@ public final class PointQueries {
         Key key = new Key(userName, catalog.getVersion(), query.substring(0, prefixLength), group);
         return templates
                 .asMap()
-                .computeIfAbsent(key, _ -> bindTemplate(key, catalog, query, value))
+                .computeIfAbsent(key, _ -> createTemplate(key, catalog, value))
                 .map(template ->
                         backend.acquireSnapshot(options).thenCompose(snapshot -> readRows(template, value, snapshot)))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
@@ -125,12 +125,22 @@ public final class PointQueries {
         return true;
     }
 
+    /**
+     * Binds two constants. With just one, the equality in the plan could be a view's own filter, into which the query's
+     * predicate was merged, and a later constant would replace that filter.
+     */
+    private static Optional<Template> createTemplate(Key key, Catalog catalog, Object value) {
+        Object otherValue = value instanceof Long number ? (Object) (number ^ 1) : value + "x";
+        return bindTemplate(key, catalog, otherValue).flatMap(_ -> bindTemplate(key, catalog, value));
+    }
+
     /** A refusal is left to the session, which also tries a newer catalog. */
-    private static Optional<Template> bindTemplate(Key key, Catalog catalog, String query, Object value) {
+    private static Optional<Template> bindTemplate(Key key, Catalog catalog, Object value) {
         CatalogUser user = catalog.findUser(key.userName);
         if (user == null || !PREFIX_PATTERN.matcher(key.prefix).matches()) {
             return Optional.empty();
         }
+        String query = key.prefix + (key.constantGroup == TEXT_GROUP ? "'" + value + "'" : value);
         try {
             BoundStatement bound = Binder.bind(catalog, SqlParser.parse(query).getFirst(), List.of());
             bound.checkAccess(catalog, user);
