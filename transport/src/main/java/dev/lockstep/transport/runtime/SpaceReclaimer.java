@@ -3,6 +3,7 @@ package dev.lockstep.transport.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutorService;
@@ -34,7 +35,7 @@ final class SpaceReclaimer implements Closeable {
 
     /** Runs {@code unlinking} for {@code path}, which may be absent, and then shortens the file in the background. */
     void unlinkFile(Path path, Unlinking unlinking) throws IOException {
-        if (path.toFile().length() <= STEP_BYTES || descriptors.availablePermits() == 0) {
+        if (path.toFile().length() <= STEP_BYTES || descriptors.availablePermits() == 0 || hasOtherLinks(path)) {
             unlinking.run();
             return;
         }
@@ -52,6 +53,11 @@ final class SpaceReclaimer implements Closeable {
     @Override
     public void close() {
         executor.close();
+    }
+
+    /** Shortening such a file would destroy the content under its other names, as in a backup. */
+    private static boolean hasOtherLinks(Path path) throws IOException {
+        return Files.isSymbolicLink(path) || (int) Files.getAttribute(path, "unix:nlink") > 1;
     }
 
     /** Leaves the device idle for half of the time. */

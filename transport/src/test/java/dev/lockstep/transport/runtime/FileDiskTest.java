@@ -8,6 +8,7 @@ import dev.lockstep.transport.Lane;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -85,6 +86,23 @@ class FileDiskTest {
 
         assertThat(this.<List<Disk.FileStatus>>runOperation(disk -> disk.listFiles("file-")))
                 .containsExactly(new Disk.FileStatus("file-2", 5), new Disk.FileStatus("file-3", 0));
+    }
+
+    @Test
+    void keepsTheContentOfOtherHardLinksToDeletedAndReplacedFiles(@TempDir Path backupDirectory) throws IOException {
+        int sizeBytes = 9_000_000;
+        for (String name : List.of("deleted", "replaced")) {
+            runOperation(disk -> disk.replace(name, List.of(ByteBuffer.allocate(sizeBytes)), Lane.BULK));
+            Files.createLink(backupDirectory.resolve(name), directory.resolve(name));
+        }
+
+        runOperation(disk -> disk.delete("deleted"));
+        runOperation(disk -> disk.replace("replaced", List.of(), Lane.BULK));
+        closeEnvironment();
+        startEnvironment();
+
+        assertThat(backupDirectory.resolve("deleted")).hasSize(sizeBytes);
+        assertThat(backupDirectory.resolve("replaced")).hasSize(sizeBytes);
     }
 
     @Test
