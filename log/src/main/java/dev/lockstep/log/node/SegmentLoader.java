@@ -42,11 +42,20 @@ final class SegmentLoader {
                 .flatMap(file -> Segment.parseFile(file).stream())
                 .sorted(Comparator.comparing(Segment::getKind).thenComparingLong(Segment::getNumber))
                 .toList();
-        CompletableFuture<Void> loaded = completedFuture(null);
+        CompletableFuture<Void> loaded = deleteOrphanIndexes(files);
         for (Segment segment : segments) {
             loaded = loaded.thenCompose(_ -> loadSegment(segment));
         }
         return loaded;
+    }
+
+    /** A segment whose file could not be created leaves an index, which would hide a later segment with its name. */
+    private CompletableFuture<Void> deleteOrphanIndexes(List<Disk.FileStatus> files) {
+        return CompletableFuture.allOf(files.stream()
+                .map(Disk.FileStatus::name)
+                .filter(name -> !fileSizes.containsKey(name.replace(Segment.INDEX_SUFFIX, "")))
+                .map(disk::delete)
+                .toArray(CompletableFuture[]::new));
     }
 
     private CompletableFuture<Void> loadSegment(Segment segment) {
