@@ -87,9 +87,9 @@ public final class SequencerClient {
     }
 
     /**
-     * Commits saved entries, which are valid under {@code catalogVersion}, and returns one outcome for each. Calls may be pipelined: they apply in call order and at
-     * most once, and all entries of one call share a timestamp. Nothing was applied if the failure is {@code
-     * OVERLOADED}.
+     * Commits saved entries, which are valid under {@code catalogVersion}, and returns one outcome for each. Calls may
+     * be pipelined: they apply in call order and at most once, and all entries of one call share a timestamp. Nothing
+     * was applied if the failure is {@code OVERLOADED}.
      */
     public CompletableFuture<List<EntryOutcome>> submit(List<InputEntry> entries, long catalogVersion) {
         return session.submit(entries, catalogVersion);
@@ -122,8 +122,8 @@ public final class SequencerClient {
 
     /**
      * Commits {@code bytes} as version {@code expectedVersion + 1}. Returns the timestamp at which it takes effect, or
-     * nothing if {@code expectedVersion} is not the newest version. With {@code invalidatesInput}, as when a table is dropped, later
-     * timestamps refuse the entries that were validated against an earlier version.
+     * nothing if {@code expectedVersion} is not the newest version. With {@code invalidatesInput}, as when a table is
+     * dropped, later timestamps refuse the entries that were validated against an earlier version.
      */
     public CompletableFuture<OptionalLong> compareAndSetCatalog(
             long expectedVersion, byte[] bytes, boolean invalidatesInput) {

@@ -55,7 +55,10 @@ final class BucketMarks {
         return index;
     }
 
-    /** Sets the mark after the rows of each leaf. A capture then starts at the base, or at the packed rows if {@code isFull}. */
+    /**
+     * Sets the mark after the rows of each leaf. A capture then starts at the base, or at the packed rows if
+     * {@code isFull}.
+     */
     void mark(BucketPages pages, List<Bucket> leaves, boolean isFull) {
         for (int index = 0; index < leaves.size(); index++) {
             markIndexes[index] = pages.getRowCount(leaves.get(index));

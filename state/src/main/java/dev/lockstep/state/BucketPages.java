@@ -6,7 +6,10 @@ import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
 import java.util.Arrays;
 
-/** The rows of a {@link DeltaTable}'s buckets, in fixed-size pages. A row's id is its page times the page size plus its index. */
+/**
+ * The rows of a {@link DeltaTable}'s buckets, in fixed-size pages. A row's id is its page times the page size plus its
+ * index.
+ */
 final class BucketPages {
     static final int PAGE_SHIFT = 5;
     static final int PAGE_ROWS = 1 << PAGE_SHIFT;
@@ -49,8 +52,9 @@ final class BucketPages {
     }
 
     /**
-     * Appends an uninitialized row to each of the first {@code count} leaves, and leaves their addresses in the shared buffer.
-     * The caller adds the pages that this starts to their buckets, in a loop of its own in which those misses overlap.
+     * Appends an uninitialized row to each of the first {@code count} leaves, and leaves their addresses in the shared
+     * buffer. The caller adds the pages that this starts to their buckets, in a loop of its own in which those misses
+     * overlap.
      *
      * @param leafIndexes is overwritten with the leaf of each new page
      * @return the number of elements of {@code newPages}

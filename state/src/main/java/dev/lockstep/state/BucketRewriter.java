@@ -87,7 +87,7 @@ final class BucketRewriter {
             prependPackedRows(bucket, words, ends);
             consolidateRanges(words, ends, 1);
         }
-        placeRows(bucket, words, ends, Integer.MAX_VALUE);
+        storeRows(bucket, words, ends, Integer.MAX_VALUE);
     }
 
     /** Splits a bucket that is looked up often into about four. */
@@ -98,7 +98,7 @@ final class BucketRewriter {
         pages.takeRows(bucket, words);
         prependPackedRows(bucket, words, ends);
         consolidateRanges(words, ends, ends.length);
-        placeRows(bucket, words, ends, Math.max(MIN_BUCKET_ROWS, rowCount / 4));
+        storeRows(bucket, words, ends, Math.max(MIN_BUCKET_ROWS, rowCount / 4));
     }
 
     private int[] getRangeEnds(Bucket bucket) {
@@ -128,7 +128,7 @@ final class BucketRewriter {
     }
 
     /** Stores all rows of a bucket, which is split while it is too large or has several groups above {@code maxRowCount}. */
-    private void placeRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
+    private void storeRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
         int count = ends[ends.length - 1];
         int packedCount = countPackableRows(ends);
         boolean isSplit = count - packedCount > MAX_BUCKET_ROWS
@@ -153,7 +153,7 @@ final class BucketRewriter {
         }
         Bucket[] children = trie.splitLeaf(bucket);
         for (int child = 0; child < children.length; child++) {
-            placeRows(children[child], childWords[child], childEnds[child], maxRowCount);
+            storeRows(children[child], childWords[child], childEnds[child], maxRowCount);
         }
     }
 

@@ -111,7 +111,7 @@ public final class DeltaTable {
     }
 
     /** Invalidates the ids that {@link #findRows} has listed, and reuses the memory of their rows. */
-    public void forgetFoundRows() {
+    public void clearFoundRows() {
         if (foundRows.getRowLimit() > 0) {
             foundRows.clear();
         }

@@ -107,7 +107,6 @@ public final class RowTable {
 
     /** Inserts whole rows, whose keys must be distinct and absent, before the first step and the first checkpoint mark. */
     public void loadRows(long[][] columns, int count) {
-
         int[] rows = buffers.insertedRows;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             int blockSize = Math.min(KeyIndex.BLOCK_SIZE, count - from);
@@ -247,7 +246,10 @@ public final class RowTable {
         }
     }
 
-    /** Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion or a batched lookup in this table, or the end of the step. */
+    /**
+     * Returns the row's address, for {@link Memory} to read any word or write scratch words, until an insertion or a
+     * batched lookup in this table, or the end of the step.
+     */
     public long getAddress(int row) {
         return storage.getAddress(row);
     }

@@ -19,9 +19,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All durable state of one shard: named {@link RowTable}s, {@link DeltaTable}s and {@link ChunkLog}s. Names must be the same on every shard
- * and replica, and a name is never reused for other content while its table exists. One thread owns a store, and calls
- * {@link #beginStep} before the writes of each timestamp. Reads at earlier timestamps and checkpoints run between steps.
+ * All durable state of one shard: named {@link RowTable}s, {@link DeltaTable}s and {@link ChunkLog}s. Names must be the
+ * same on every shard and replica, and a name is never reused for other content while its table exists. One thread owns
+ * a store, and calls {@link #beginStep} before the writes of each timestamp. Reads at earlier timestamps and
+ * checkpoints run between steps.
  */
 public final class StateStore implements AutoCloseable {
     /** How far back reads can go: the promised 60 s, plus the lead of a worker over the published timestamp. */

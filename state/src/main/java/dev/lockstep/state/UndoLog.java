@@ -108,7 +108,10 @@ final class UndoLog {
         retain(oldWord);
     }
 
-    /** The batched form of {@link #logUpdate} for inline words. Each entry is written in full, and kept as far as it is needed. */
+    /**
+     * The batched form of {@link #logUpdate} for inline words. Each entry is written in full, and kept as far as it is
+     * needed.
+     */
     void logInlineUpdates(int[] rows, int from, int to, int column, long[] oldWords, long[] newWords) {
         reserve(2 * (to - from));
         long address = writeAddress;

@@ -66,7 +66,7 @@ final class DeltaTableTest {
                     long member = word >= 0 ? word : Long.parseLong(TextWords.toString(word, pool));
                     addCount(content, new Key(group, member), Memory.getWord(table.getAddress(row), 2));
                 }
-                table.forgetFoundRows();
+                table.clearFoundRows();
             }
         }
 

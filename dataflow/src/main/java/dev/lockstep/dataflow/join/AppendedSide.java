@@ -46,6 +46,6 @@ record AppendedSide(AppendedRows rows, Scratch scratch) implements StoredSide {
             }
         }
         pairs.flush();
-        table.forgetFoundRows();
+        table.clearFoundRows();
     }
 }

@@ -57,7 +57,7 @@ final class ArgumentReader implements RowSource {
                 sums.remove(word);
             }
         }
-        table.forgetFoundRows();
+        table.clearFoundRows();
         return sums;
     }
 }

@@ -18,7 +18,7 @@ final class RecentBlobs {
     private static final int MAX_BLOB_BYTES = CAPACITY_BYTES / 4;
     private static final int MAX_COUNT = 4_096;
 
-    /** {@code position} counts the bytes of all laps of the ring. */
+    /** {@code position} is a logical offset, which keeps growing when the ring wraps around. */
     private record Entry(long position, int sizeBytes) {}
 
     private final LinkedHashMap<BlobId, Entry> entries = new LinkedHashMap<>();

@@ -92,7 +92,10 @@ public record CheckpointManifest(
         }
     }
 
-    /** The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}, and their least sort key. */
+    /**
+     * The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}, and their least
+     * sort key.
+     */
     public record ChunkRun(long fromSequence, long toSequence, long minSortKey, Part part) {
         private void writeTo(ByteWriter writer) {
             part.writeTo(

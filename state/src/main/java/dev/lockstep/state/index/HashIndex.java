@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * An off-heap multimap from 32-bit hashes to row ids: extendible hashing over linearly probed partitions.
  *
  * <p>A slot is {@code hash << 32 | (row + 1)}, or 0 if empty. The top bits of a hash select a partition and the next
- * bits its home slot, the first of an aligned window of four, so slots are nearly in hash order. The only partition doubles until it fills a huge page. From
- * then on a full partition splits in two, which bounds a pause by the time to rehash 2 MB.
+ * bits its home slot, the first of an aligned window of four, so slots are nearly in hash order. The only partition
+ * doubles until it fills a huge page. From then on a full partition splits in two, which bounds a pause by the time to
+ * rehash 2 MB.
  */
 public final class HashIndex {
     private static final int MIN_SLOT_BITS = 3;
@@ -226,8 +227,9 @@ public final class HashIndex {
     }
 
     /**
-     * Returns a row with this hash in the window, or -1. Subtracting the content of row 0 leaves the row id of a matching slot
-     * and at least 2^32 - 1, unsigned, of any other; the sign bit is flipped to compare them as signed numbers.
+     * Returns a row with this hash in the window, or -1. Subtracting the content of row 0 leaves the row id of a
+     * matching slot and at least 2^32 - 1, unsigned, of any other; the sign bit is flipped to compare them as signed
+     * numbers.
      */
     private static int searchWindow(long address, int hash) {
         long base = toContent(hash, 0) + Long.MIN_VALUE;

@@ -19,7 +19,7 @@ public final class Allocator implements AutoCloseable {
 
     private final MemoryBudget budget;
     private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
-    private final Placement placement;
+    private final PagePlacement placement;
     private final LongLinkedOpenHashSet freeBlocks = new LongLinkedOpenHashSet();
     private final Long2IntOpenHashMap usedBlockCountByPage = new Long2IntOpenHashMap();
 
@@ -27,7 +27,7 @@ public final class Allocator implements AutoCloseable {
 
     public Allocator(MemoryBudget budget) {
         this.budget = budget;
-        this.placement = new Placement(budget);
+        this.placement = new PagePlacement(budget);
     }
 
     /** Returns zeroed memory that does not spill. */

@@ -48,14 +48,20 @@ public final class Memory {
         putLong(address + (long) index * Long.BYTES, value);
     }
 
-    /** Copies word number {@code index} at each of the first {@code count} addresses to {@code target}, from {@code offset} on. */
+    /**
+     * Copies word number {@code index} at each of the first {@code count} addresses to {@code target}, from
+     * {@code offset} on.
+     */
     public static void gatherWords(long[] addresses, int count, int index, long[] target, int offset) {
         for (int row = 0; row < count; row++) {
             target[offset + row] = getWord(addresses[row], index);
         }
     }
 
-    /** Sets word number {@code index} at each of the first {@code count} addresses from {@code source}, from {@code offset} on. */
+    /**
+     * Sets word number {@code index} at each of the first {@code count} addresses from {@code source}, from
+     * {@code offset} on.
+     */
     public static void scatterWords(long[] addresses, int count, int index, long[] source, int offset) {
         for (int row = 0; row < count; row++) {
             putWord(addresses[row], index, source[offset + row]);

@@ -52,7 +52,10 @@ public final class MemoryBudget implements AutoCloseable {
         return new MemoryBudget(limitBytes, new SpillFile(spillDirectory));
     }
 
-    /** Makes {@code sizeBytes} of memory resident now, so that the state of this process can grow by as much without faults. */
+    /**
+     * Makes {@code sizeBytes} of memory resident now, so that the state of this process can grow by as much without
+     * faults.
+     */
     public static void prefault(long sizeBytes) {
         HugePagePool.addSurplusPages(Math.toIntExact(sizeBytes / Libc.HUGE_PAGE_BYTES));
     }

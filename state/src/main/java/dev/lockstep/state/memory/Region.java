@@ -10,7 +10,7 @@ public final class Region {
     private static final long RESIDENT = -1;
 
     private final RegionSet set;
-    private final Placement placement;
+    private final PagePlacement placement;
     private final MemoryBudget budget;
     private final long address;
     private final long capacityBytes;
@@ -20,7 +20,7 @@ public final class Region {
 
     private volatile boolean isFreed;
 
-    Region(RegionSet set, Placement placement, long minimumCapacityBytes) {
+    Region(RegionSet set, PagePlacement placement, long minimumCapacityBytes) {
         this.set = set;
         this.placement = placement;
         this.budget = placement.getBudget();
@@ -42,7 +42,10 @@ public final class Region {
         return fileOffsets.size() * Libc.HUGE_PAGE_BYTES;
     }
 
-    /** Makes at least the first {@code sizeBytes} usable. Newly committed memory is zeroed. Other threads start to fault it in, so commit it before it is needed. */
+    /**
+     * Makes at least the first {@code sizeBytes} usable. Newly committed memory is zeroed. Other threads start to fault
+     * it in, so commit it before it is needed.
+     */
     public void commit(long sizeBytes) {
         while (getCommittedBytes() < sizeBytes) {
             long pageAddress = address + getCommittedBytes();

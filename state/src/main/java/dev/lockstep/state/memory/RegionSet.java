@@ -5,7 +5,7 @@ import java.util.SequencedSet;
 
 /** The {@link Region}s of one structure, such as an index, whose pages are assumed to be accessed equally often. */
 public final class RegionSet {
-    private final Placement placement;
+    private final PagePlacement placement;
     private final Residency residency;
     private final SequencedSet<Region> regions = new LinkedHashSet<>();
     private final ReadAheadPolicy readAhead = new ReadAheadPolicy();
@@ -13,7 +13,7 @@ public final class RegionSet {
     private int spilledPageCount;
     private long accessCount;
 
-    RegionSet(Placement placement, Residency residency) {
+    RegionSet(PagePlacement placement, Residency residency) {
         this.placement = placement;
         this.residency = residency;
     }

@@ -39,7 +39,10 @@ final class SpillFile implements AutoCloseable {
         }
     }
 
-    /** Backs the huge page at {@code address} with an extent, zeroed or with the page's content, and returns the extent's offset. */
+    /**
+     * Backs the huge page at {@code address} with an extent, zeroed or with the page's content, and returns the
+     * extent's offset.
+     */
     long mapExtent(long address, boolean hasContent) {
         long offset = takeOffset();
         writeExtent(offset, address, hasContent);

@@ -25,7 +25,7 @@ final class SpaceReclaimer implements Closeable {
     private static final int MAX_WAITING_FILE_COUNT = 256;
 
     /** Removes a file's directory entry durably. */
-    interface Unlinking {
+    interface UnlinkAction {
         void run() throws IOException;
     }
 
@@ -33,21 +33,21 @@ final class SpaceReclaimer implements Closeable {
             Thread.ofPlatform().name("disk-reclaim").daemon().factory());
     private final Semaphore descriptors = new Semaphore(MAX_WAITING_FILE_COUNT);
 
-    /** Runs {@code unlinking} for {@code path}, which may be absent, and then shortens the file in the background. */
-    void unlinkFile(Path path, Unlinking unlinking) throws IOException {
+    /** Runs {@code action} for {@code path}, which may be absent, and then truncates the file in the background. */
+    void unlinkFile(Path path, UnlinkAction action) throws IOException {
         if (path.toFile().length() <= STEP_BYTES || descriptors.availablePermits() == 0 || hasOtherLinks(path)) {
-            unlinking.run();
+            action.run();
             return;
         }
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
         try {
-            unlinking.run();
+            action.run();
         } catch (IOException failure) {
             channel.close();
             throw failure;
         }
         descriptors.acquireUninterruptibly();
-        executor.execute(() -> shortenFile(channel));
+        executor.execute(() -> truncateGradually(channel));
     }
 
     @Override
@@ -55,13 +55,13 @@ final class SpaceReclaimer implements Closeable {
         executor.close();
     }
 
-    /** Shortening such a file would destroy the content under its other names, as in a backup. */
+    /** Truncating such a file would destroy the content under its other names, as in a backup. */
     private static boolean hasOtherLinks(Path path) throws IOException {
         return Files.isSymbolicLink(path) || (int) Files.getAttribute(path, "unix:nlink") > 1;
     }
 
     /** Leaves the device idle for half of the time. */
-    private void shortenFile(FileChannel channel) {
+    private void truncateGradually(FileChannel channel) {
         try (channel) {
             for (long sizeBytes = channel.size() - STEP_BYTES; sizeBytes > 0; sizeBytes -= STEP_BYTES) {
                 long startNanos = System.nanoTime();
@@ -69,7 +69,7 @@ final class SpaceReclaimer implements Closeable {
                 LockSupport.parkNanos(System.nanoTime() - startNanos);
             }
         } catch (IOException failure) {
-            LOGGER.warn("Shortening a deleted file failed: {}", failure.toString());
+            LOGGER.warn("Truncating a deleted file failed: {}", failure.toString());
         } finally {
             descriptors.release();
         }

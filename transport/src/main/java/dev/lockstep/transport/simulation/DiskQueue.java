@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One process's access to a {@link SimulatedDisk}: operations take time, and the modifications of one file stay in order. */
+/**
+ * One process's access to a {@link SimulatedDisk}: operations take time, and the modifications of one file stay in
+ * order.
+ */
 final class DiskQueue implements Disk {
     /** Runs a task in the process at a simulated time. */
     interface TaskRunner {

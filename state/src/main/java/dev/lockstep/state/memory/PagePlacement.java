@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which of one shard's pages are in memory when the budget is short: those of the {@link RegionSet}s with the most
  * recent accesses per page. It affects only speed, never a result.
  */
-final class Placement {
-    /** A page displaces only one with less than this fraction of its value, so that two sets do not trade places. */
+final class PagePlacement {
+    /** A page displaces only one with less than this fraction of its value, which prevents thrashing. */
     private static final double DISPLACEMENT_RATIO = 0.5;
 
     private static final long ACCESS_COUNT_PER_HALVING = 1 << 22;
@@ -34,7 +34,7 @@ final class Placement {
     private boolean hasTriedReader;
     private @Nullable DirectReader reader;
 
-    Placement(MemoryBudget budget) {
+    PagePlacement(MemoryBudget budget) {
         this.budget = budget;
     }
 
