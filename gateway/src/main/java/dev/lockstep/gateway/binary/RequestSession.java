@@ -153,7 +153,6 @@ final class RequestSession {
     }
 
     private void sendRows(long requestId, int resultIndex, RowCursor cursor) {
-
         for (Batch batch; (batch = cursor.fetchBatch()) != null; ) {
             Message page = createPage(requestId, resultIndex, batch, cursor.getPool());
             if (connection.channel.isWritable()) {

@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * history, so it costs no memory and never delays the others.
  */
 public final class FeedHub implements FeedService {
-
     /** A gateway this far behind skips live timestamps, which then come from history, instead of queueing them. */
     private static final int MAX_QUEUED_TIMESTAMP_COUNT = 256;
 

@@ -18,7 +18,6 @@ record Interest(int viewId, int columnIndex, long keyHash) {
     }
 
     static Interest of(FeedView view) {
-
         ValuePool pool = new ValuePool();
         Topic.Key key = Topic.findKey(view, pool);
         return key == null ? ofWholeView(view.id()) : new Interest(view.id(), key.columnIndex(), pool.hash(key.word()));

@@ -21,14 +21,14 @@ public final class ViewStates {
     private static final int HISTORY_PAGE_BYTES = 1 << 20;
     private static final long MIN_SEARCH_STEP_MILLIS = 250;
 
-    private record Query(int viewId, long timestamp) {}
+    private record ViewTimestamp(int viewId, long timestamp) {}
 
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final WorkerClient workers;
-    private final SequencedMap<Query, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
-    private final SequencedMap<Query, CompletableFuture<Long>> lastGoodTimestamps = new LinkedHashMap<>();
-    private final SequencedMap<Query, CompletableFuture<WithheldSnapshots>> withheldSnapshots = new LinkedHashMap<>();
+    private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
+    private final SequencedMap<ViewTimestamp, CompletableFuture<Long>> lastGoodTimestamps = new LinkedHashMap<>();
+    private final SequencedMap<Long, CompletableFuture<WithheldSnapshots>> withheldSnapshots = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
         this.catalogs = catalogs;
@@ -59,7 +59,7 @@ public final class ViewStates {
     public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
         return computeCached(
                 lastGoodTimestamps,
-                new Query(viewId, timestamp),
+                new ViewTimestamp(viewId, timestamp),
                 () -> searchBackward(viewId, timestamp, MIN_SEARCH_STEP_MILLIS));
     }
 
@@ -68,7 +68,7 @@ public final class ViewStates {
         long laterTimestamp = strictTimestamp + 1;
         return computeCached(
                 withheldSnapshots,
-                new Query(0, strictTimestamp),
+                strictTimestamp,
                 () -> timeline.awaitTimestamp(laterTimestamp)
                         .thenCompose(_ -> workers.getCoordinator().getWithheldSnapshots(laterTimestamp)));
     }
@@ -77,7 +77,7 @@ public final class ViewStates {
         Timeline.State state = timeline.findState(timestamp);
         return state != null
                 ? CompletableFuture.completedFuture(state)
-                : computeCached(historicalStates, new Query(0, timestamp), () -> readState(timestamp));
+                : computeCached(historicalStates, timestamp, () -> readState(timestamp));
     }
 
     private CompletableFuture<Timeline.State> readState(long timestamp) {
@@ -136,12 +136,12 @@ public final class ViewStates {
                 });
     }
 
-    private static <T> CompletableFuture<T> computeCached(
-            SequencedMap<Query, CompletableFuture<T>> cache, Query query, Supplier<CompletableFuture<T>> loader) {
-        CompletableFuture<T> result = cache.get(query);
+    private static <K, T> CompletableFuture<T> computeCached(
+            SequencedMap<K, CompletableFuture<T>> cache, K key, Supplier<CompletableFuture<T>> loader) {
+        CompletableFuture<T> result = cache.get(key);
         if (result == null || result.isCompletedExceptionally()) {
             result = loader.get();
-            cache.put(query, result);
+            cache.put(key, result);
         }
         if (cache.size() > MAX_CACHED_COUNT) {
             cache.pollFirstEntry();

@@ -45,10 +45,11 @@ public final class PointQueries {
     private static final Pattern PREFIX_PATTERN = Pattern.compile(
             "\\s*SELECT\\s[\\w\\s,*\".]+\\sFROM\\s[\\w\\s\".]+\\sWHERE\\s+[\\w\".]+\\s*=", Pattern.CASE_INSENSITIVE);
 
-    /** The groups are an integer, a bigint, and a text. */
     private static final Pattern CONSTANT_PATTERN =
             Pattern.compile("\\s*(?:(\\d{1,9})|(\\d{10,18})|'([^'\\p{Cntrl}]*)')\\s*;?");
 
+    private static final int INTEGER_GROUP = 1;
+    private static final int BIGINT_GROUP = 2;
     private static final int TEXT_GROUP = 3;
 
     /** The answer to a query. Each row has weight 1. */
@@ -74,7 +75,7 @@ public final class PointQueries {
         if (prefixLength == 0 || !constant.matches()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        int group = constant.start(1) >= 0 ? 1 : constant.start(2) >= 0 ? 2 : TEXT_GROUP;
+        int group = findMatchedGroup(constant);
         Object value = group == TEXT_GROUP ? constant.group(group) : Long.valueOf(constant.group(group));
         Catalog catalog = backend.getCachedCatalog();
         Key key = new Key(userName, catalog.getVersion(), query.substring(0, prefixLength), group);
@@ -84,6 +85,13 @@ public final class PointQueries {
                 .map(template ->
                         backend.acquireSnapshot(options).thenCompose(snapshot -> readRows(template, value, snapshot)))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private static int findMatchedGroup(Matcher constant) {
+        if (constant.start(INTEGER_GROUP) >= 0) {
+            return INTEGER_GROUP;
+        }
+        return constant.start(BIGINT_GROUP) >= 0 ? BIGINT_GROUP : TEXT_GROUP;
     }
 
     private CompletableFuture<Optional<Result>> readRows(Template template, Object value, Snapshot snapshot) {
@@ -178,6 +186,6 @@ public final class PointQueries {
                 && (key.constantGroup == TEXT_GROUP
                         ? column.type().equals(DataType.TEXT)
                         : column.type().equals(DataType.BIGINT)
-                                || (column.type().equals(DataType.INTEGER) && key.constantGroup == 1));
+                                || (column.type().equals(DataType.INTEGER) && key.constantGroup == INTEGER_GROUP));
     }
 }

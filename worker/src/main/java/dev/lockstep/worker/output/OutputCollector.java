@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * Assembles the outputs of several group ranges into complete timestamps, on a gateway or on a relay.
  *
  * <p>The first copy from each range is used, and the checksum of each later copy is compared with it. Timestamps are
- * emitted in increasing order. Their selection versions never decrease. Nothing is resent: a
- * timestamp that is still incomplete when a later one completes is
- * skipped, and the gateway reads it from the history. After a checksum mismatch nothing more is emitted.
+ * emitted in increasing order. Their selection versions never decrease. Nothing is resent: a timestamp that is still
+ * incomplete when a later one completes is skipped, and the gateway reads it from the history. After a checksum
+ * mismatch nothing more is emitted.
  *
  * <p>Where outputs are relayed, only one replica of each range sends large deltas, and the others send digests. The role
  * passes to a replica whose digest is not followed by the deltas within a short delay.
@@ -108,7 +108,7 @@ public final class OutputCollector {
                         ? sender
                         : replicas.get(messenger.getEnvironment().getRandom().nextInt(replicas.size())));
         for (Address replica : replicas) {
-            boolean wantsDeltas = current.getGroupCount() <= GroupTree.FAN_OUT || replica.equals(deltaSender);
+            boolean requestsDeltas = current.getGroupCount() <= GroupTree.FAN_OUT || replica.equals(deltaSender);
             Subscription subscription = new Subscription(
                     current.generation(),
                     streamId,
@@ -116,7 +116,7 @@ public final class OutputCollector {
                     selectionVersion,
                     sendsSelection ? selection : null,
                     emittedTimestamp,
-                    wantsDeltas);
+                    requestsDeltas);
             messenger
                     .getEnvironment()
                     .whenComplete(

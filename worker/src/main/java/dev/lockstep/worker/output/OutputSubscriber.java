@@ -54,7 +54,7 @@ final class OutputSubscriber {
         subscription = renewal;
         selection = Objects.requireNonNullElse(renewal.selection(), selection);
         leaseExpiryMillis = nowMillis + Subscription.LEASE_MILLIS;
-        while (renewal.wantsDeltas() && !withheldMessages.isEmpty()) {
+        while (renewal.requestsDeltas() && !withheldMessages.isEmpty()) {
             OutputMessage withheld = withheldMessages.remove();
             if (withheld.output().timestamp() > renewal.afterTimestamp()) {
                 messenger.send(address, OutputMessage.TYPE, withheld);
@@ -79,7 +79,7 @@ final class OutputSubscriber {
             return;
         }
         OutputMessage message = createMessage(false, output.withDeltas(coveredVersion, deltas));
-        if (!subscription.wantsDeltas() && message.output().getSizeBytes() >= MIN_WITHHELD_BYTES) {
+        if (!subscription.requestsDeltas() && message.output().getSizeBytes() >= MIN_WITHHELD_BYTES) {
             withheldMessages.add(message);
             if (withheldMessages.size() > MAX_WITHHELD_COUNT) {
                 withheldMessages.remove();

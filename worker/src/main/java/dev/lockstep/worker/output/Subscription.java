@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version grows with each change of the selection
  * @param selection null if the replica has been sent this version before
  * @param afterTimestamp output up to this timestamp is not sent
- * @param wantsDeltas false asks only for the checksum of a large output; true also for the deltas, starting with those
+ * @param requestsDeltas false asks only for the checksum of a large output; true also for the deltas, starting with those
  *     that the replica has withheld
  */
 public record Subscription(
@@ -24,7 +24,7 @@ public record Subscription(
         long version,
         @Nullable ViewSelection selection,
         long afterTimestamp,
-        boolean wantsDeltas) {
+        boolean requestsDeltas) {
     public static final RpcType<Subscription, Boolean> TYPE =
             RpcType.of(320, Lane.LIVE, Subscription.class, Boolean.class);
 

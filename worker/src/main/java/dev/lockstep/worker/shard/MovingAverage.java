@@ -7,11 +7,11 @@ final class MovingAverage {
 
     private long average;
 
-    void add(long sample) {
+    void addSample(long sample) {
         average += (sample - average) / SMOOTHING_DIVISOR;
     }
 
-    long get() {
+    long getAverage() {
         return average;
     }
 }

@@ -37,14 +37,14 @@ public final class ProgressReporter {
     /** Notes that the input of {@code timestamp} is complete. Idempotent. */
     public void handleInput(long timestamp, long previousTimestamp) {
         if (timestamp > inputTimestamp && readyTimestamp > 0) {
-            leadNanos.add(previousTimestamp == readyTimestamp ? getNanos() - reportNanos : 0);
+            leadNanos.addSample(previousTimestamp == readyTimestamp ? getNanos() - reportNanos : 0);
         }
         inputTimestamp = timestamp;
     }
 
     void handleFirstExchange(long timestamp) {
         exchangedNanos = getNanos();
-        long delayNanos = remainingNanos.get() - leadNanos.get();
+        long delayNanos = remainingNanos.getAverage() - leadNanos.getAverage();
         if (delayNanos > 0) {
             timer = environment.getScheduler().schedule(Duration.ofNanos(delayNanos), () -> sendReport(timestamp));
         } else {
@@ -53,7 +53,7 @@ public final class ProgressReporter {
     }
 
     void handleStepEnd(long timestamp) {
-        remainingNanos.add(getNanos() - exchangedNanos);
+        remainingNanos.addSample(getNanos() - exchangedNanos);
         completedTimestamp = timestamp;
         timer.cancel();
         sendReport(timestamp);

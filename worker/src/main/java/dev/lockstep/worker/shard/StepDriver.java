@@ -104,7 +104,7 @@ public final class StepDriver {
         private void finishStep() {
             computeTimer.record(trace.getComputeMicros(), TimeUnit.MICROSECONDS);
             exchangeTimer.record(trace.getExchangeMicros(), TimeUnit.MICROSECONDS);
-            activeMicros.add(trace.getComputeMicros());
+            activeMicros.addSample(trace.getComputeMicros());
             LOGGER.debug(
                     "Finished timestamp={}: entryCount={}, {}",
                     record.timestamp(),
@@ -149,7 +149,7 @@ public final class StepDriver {
 
     /** Returns the recent mean time for a step, less the time spent waiting for other groups. */
     public long getActiveMicros() {
-        return activeMicros.get();
+        return activeMicros.getAverage();
     }
 
     public void startStep(Input input, Set<String> failedOperators) {
