@@ -92,3 +92,10 @@ once, while other work starved the machine.
 | 10-20 | 1,771 | 1,126 | 336 | 415 | 1,005 | 133 |
 | 20-30 | 1,782 | 1,389 | 347 | 421 | 986 | 129 |
 | 30-40 | 1,789 | 1,430 | 348 | 424 | 1,038 | 131 |
+
+The second soak test (2638ef7, `telecom`, 2,000 transactions/s, 54 minutes) had 38 violations, all after its 32nd minute. Of
+the 8 that were logged, 5 were the inherited `limit_exceeded` and 3 the 20 s rule that counted a recovery. Its resources were
+flat after the first 10 minutes: 1.2 to 1.4 GB for a worker, 1.1 to 1.4 GB for a gateway, 0.9 to 1.2 GB on a log node's disk.
+
+An earlier run with 200 processes passed with 7 kills, pauses and double faults. `verify` cannot see defects of the Java
+client's protocol: a reply that overtook its result pages was found by `bench`.
