@@ -77,6 +77,10 @@ Some gateways' subscribers stalled for up to 1.6 s while all steps were on time,
 generator's tunnel dropped 0.3% of its outgoing packets, which may be the cause. One run with ZGC in the load generator stalled for
 9 s and did not recover in its remaining 15 s; the gateways' metrics showed no delay, and the machines were released before the cause was found.
 
+The series of [docs/scaling.md](../docs/scaling.md) ran twice. The first, on `8d2dc5d`, was worse: p99 was 663 ms healthy, 639 with the pause, 495
+healthy again and 655 with the destroyed machine, and the longest stalls were 1,643, 867, 422 and 496 ms. One run before the shared checkpoint rate had
+817 ms. The machines differed too, so the gains cannot be assigned to the code.
+
 ## How many workers should be active
 
 The guess was that 158 workers are more than this load needs, and that 54 would be faster, with 15 hops instead of 20. They were
