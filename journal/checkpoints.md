@@ -61,6 +61,14 @@ the next, so page faults decide the spread of all figures here.
 | Append full checkpoints in bulk; 16 such threads | 45 s | 19.0, 23.8, 26.5 | 30, 41 |
 | The same, faulting pages where they lie | 4 min | 15.3, 8.8, 9.1 | 41, 45 |
 
+Those histories differ, so the first and the final version were also run alternately on one machine, each with 45 s of history
+(`write DIRECTORY 1 6 3`). The final one includes the engine's other changes in between.
+
+| Version | Restore, seconds | System CPU seconds | Increments, MB | Their thread-seconds | Their slices' p99, ms |
+|---|---|---|---|---|---|
+| ad28446 | 10.6, 16.5, 15.3 | 13, 31, 30 | 416, 422, 425 | 1.9, 1.7, 1.6 | 6.1, 5.5, 4.7 |
+| 3cf9cba | 7.3, 7.6, 6.8 | 3.2, 3.4, 2.8 | 368, 408, 386 | 1.6, 1.4, 1.3 | 5.9, 1.1, 1.0 |
+
 **The wrong guess was that more fault threads would help.** They made the restore twice as slow, with idle cores. `mmap` and
 `mremap` take the address space's write lock, which waits for the faults in progress, of 8 ms each, and then blocks all
 others. Regions now come from 1 GB mappings that never change, a restore commits its tables at the start, and the threads
