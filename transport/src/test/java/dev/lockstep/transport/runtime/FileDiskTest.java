@@ -76,6 +76,25 @@ class FileDiskTest {
     }
 
     @Test
+    void keepsMoreFilesThanItKeepsOpenAcrossRestart() throws IOException {
+        int fileCount = 200;
+        for (int offset = 0; offset < 2; offset++) {
+            for (int index = 0; index < fileCount; index++) {
+                String name = "small-" + index;
+                byte[] data = {(byte) (index + offset)};
+                long position = offset;
+                runOperation(disk -> appendBytes(disk, name, position, data));
+            }
+        }
+        closeEnvironment();
+        startEnvironment();
+
+        for (int index = 0; index < fileCount; index++) {
+            assertThat(readBytes("small-" + index, 0, 2)).containsExactly(index, index + 1);
+        }
+    }
+
+    @Test
     void listsReplacedFilesWithTheirExactSizeAndOmitsDeletedOnes() {
         runOperation(disk -> disk.replace("file-1", List.of(ByteBuffer.allocate(9_000_000)), Lane.BULK));
         runOperation(disk -> disk.replace("file-2", List.of(ByteBuffer.allocate(9_000_000)), Lane.BULK));
