@@ -67,7 +67,7 @@ together with a faster reconstruction.
 |---|---|---|
 | A cursor of 10 to 11 minutes got `catalogVersion is not retained`, 3 times in an hour | A gateway fetched the cursor's catalog version to learn whether the view existed then. The sequencers keep versions only as long as input, so a longer `history_retention` failed after 8 catalog changes and a gateway's restart. | The catalog records the version that created each relation. The first form of that change read it from the newest catalog, which forgets a view that is dropped during the read. |
 | New, healthy views reported `limit_exceeded` after a lost group, with 26 workers | A slow replay was taken for a stall caused by a dropped view, and later views inherited that view's failure. | Replay counts as progress, and only operators that no remaining view needs are failed. |
-| A reconstructed `AS OF` took over 20 s at 15,000 transactions/s | It read the history in sequential pages of 256 KB. | It reads 16 intervals at once. Pages of 8 MB were tried too: the slowest read took 5.2 s, against 19.7 s with intervals, but in single runs at very different machine loads. |
+| A reconstructed `AS OF` took over 20 s at 15,000 transactions/s | It read the history in sequential pages of 256 KB. | It reads 16 intervals at once. Pages of 8 MB were tried too: the slowest read took 5.2 s, against 19.7 s with intervals, but in single runs at very different machine loads. It is still too slow: on separate machines one read of a table's mirror view exceeded 20 s after a rescaling (60baef8). |
 | `verify` itself held 18 GB after 40 minutes, and was killed | G1 grew the default heap; 160 MB were live. | `-Xmx6g` |
 
 A snapshot during an error at first made every cursor in that error invalid, also those of subscribers that held the rows.
