@@ -70,6 +70,10 @@ threads 3.2 and 4.0. This time the peer's general dependencies and mimalloc 2.0.
 for x86-64-v4; it was as fast as before. A run of the peer has 3M measured transactions (1.5M on one thread with small timestamps),
 and one of Lockstep 6M.
 
+The final series, at 5d162ac on other machines, gave 4.7 and 5.5 times on one thread and 3.3 and 3.5 on eight. We know of no change between
+the two commits that explains 4.7 against 3.7, so the six pairs together, 3.7 to 4.9 times with a median of 4.0, are the better estimate.
+That is 26% to 46% of the roofline.
+
 The operators' times, in ns per transaction, from a run with 8M accounts that both profilers slowed to 4,880:
 
 | Work | Roofline | Before | Now |
