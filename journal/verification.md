@@ -99,3 +99,14 @@ flat after the first 10 minutes: 1.2 to 1.4 GB for a worker, 1.1 to 1.4 GB for a
 
 An earlier run with 200 processes passed with 7 kills, pauses and double faults. `verify` cannot see defects of the Java
 client's protocol: a reply that overtook its result pages was found by `bench`.
+
+## Review of these changes
+
+A model that wrote none of them reviewed the day's changes to the checks.
+
+| Finding | Result |
+|---|---|
+| The timeout of a worker's drain had grown from 4 to 6 minutes | Restored. |
+| Any bare cursor inside an error may be refused, not only one after a snapshot in that error | Documented, not tightened: a client does not learn the timestamp of a snapshot whose connection broke. |
+| A filtered ad hoc query of a view in error is not compared | Documented. |
+| Counting only the time of service closes a false violation, but frequent outages can suppress the 20 s rule | Documented. |

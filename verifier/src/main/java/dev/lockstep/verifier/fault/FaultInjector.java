@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 /** Injects faults in a seeded order that covers each kind and role before it repeats any, and requires recovery from each. */
 public final class FaultInjector {
     private static final Duration RESIZE_TIMEOUT = Duration.ofMinutes(6);
+    private static final Duration WORKER_DRAIN_TIMEOUT = Duration.ofMinutes(4);
     private static final Duration RESIZE_DDL_DURATION = Duration.ofSeconds(15);
     private static final int MAX_CHECKPOINT_OFFSET_MILLIS = 200;
     private static final ImmutableList<Fault> NODE_FAULTS =
@@ -210,7 +211,7 @@ public final class FaultInjector {
         drainNode(pickNode(Node.Role.LOG), recoveryTimeout);
         resizeStartNanos = OptionalLong.of(System.nanoTime());
         for (Node worker : pickReplicaGroup()) {
-            drainNode(worker, RESIZE_TIMEOUT);
+            drainNode(worker, WORKER_DRAIN_TIMEOUT);
         }
         waitForStatus(
                 next -> next.getReplicaGroupCount() == groupCount && !next.isResizing(),
