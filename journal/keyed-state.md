@@ -92,10 +92,11 @@ random cache line in batches of 256, with huge pages; two runs on a busy machine
 | 256 MB | 13, 15 | 14, 23 | 7, 8 | 54, 58 |
 | 2 GB | 11, 18 | 25, 29 | 9, 11 | 61, 86 |
 
-A waiting load holds the load queue, so loading both ends of a row cost double even within one line. `Prefetcher` therefore calls
-53 bytes of machine code as a critical foreign function, with the loop of loads as the fallback on other platforms. JNI would
-have needed a native build for each platform. Together with windows of slots that are aligned to one line, and hashing of handles
-without branches, that shortened a treasury step by 7% ([operator-execution.md](operator-execution.md)).
+A waiting load holds the load queue, so loading both ends of a row cost double even within one line. Commit 08a636f therefore
+called 53 bytes of x86-64 machine code as a critical foreign function. Together with windows of slots that are aligned to one line,
+and hashing of handles without branches, that shortened a treasury step by 7% ([operator-execution.md](operator-execution.md)).
+The machine code was removed again: the engine is Java, and it needed executable memory and a second implementation for other
+platforms. `Prefetcher` uses the loop of loads.
 
 At 4 GB a line costs 15 to 20 ns even so, and its neighbor is then free, which suggests that page walks are the limit. Overlapping one
 batch's prefetches with the previous batch's work gained nothing. Rows inside the hash table were not built: the slots' misses

@@ -19,7 +19,6 @@ final class Libc {
 
     static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
     private static final int PROT_READ_WRITE = 0x3;
-    private static final int PROT_READ_EXECUTE = 0x5;
     private static final int MAP_FIXED = 0x10;
     private static final int MAP_SHARED_FIXED = 0x1 | MAP_FIXED;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x2 | (IS_LINUX ? 0x20 | 0x4000 : 0x1000);
@@ -38,8 +37,6 @@ final class Libc {
     private static final MethodHandle MMAP = link(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
-    private static final MethodHandle MPROTECT =
-            link("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MADVISE =
             link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MINCORE =
@@ -120,14 +117,6 @@ final class Libc {
         unmap(address + sizeBytes, start + HUGE_PAGE_BYTES - address);
         adviseHugePages(address, sizeBytes);
         return address;
-    }
-
-    /** Copies machine code to read-only, executable memory and returns its address, or 0 if the system forbids that. */
-    static long mapCode(byte[] code) {
-        long sizeBytes = code.length;
-        long address = map(0, sizeBytes, MAP_PRIVATE_ANONYMOUS, -1, 0);
-        Memory.putBytes(address, code);
-        return call(() -> (int) MPROTECT.invokeExact(address, sizeBytes, PROT_READ_EXECUTE)) == 0 ? address : 0;
     }
 
     /** Replaces the mapping at {@code address} by a range of a file, with the kernel's read-ahead turned off. */
