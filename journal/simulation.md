@@ -69,4 +69,8 @@ Readers ask for any timestamp of the last 60 s, and a refusal as too old is a vi
 | A read of a dropped view reported `limit_exceeded` after a replay without that view. Its scan could also have returned no rows. | Wrong error | 3 in 450, before the change was merged |
 | An `AS OF` read of a view that was dropped during the read no longer knew when the view was created, and rewound it to before that. | Wrong answer | 2 in 2,500 |
 
-The third and fourth need small exchange buffers, which the simulation has in half of its runs.
+When the 65 s wait before a switch was removed, the rescaling scenario stopped aiming its faults at the switch: they began
+before or as the layout became pending. A second independent review found that weakening. In 3 of 7 seeds they now begin when
+the layout is pending, and in the others up to 2 s after the switch, as before.
+
+The third and fourth bug in the table need small exchange buffers, which the simulation has in half of its runs.

@@ -62,7 +62,7 @@ final class ClusterOperator {
         }
     }
 
-    /** Starts to grow or shrink by one group, and runs until a random moment before or just after the layouts switch. */
+    /** Starts to grow or shrink by one group, and runs until the new layout is pending or up to 2 s after the switch. */
     void approachLayoutSwitch(int replicaCount) {
         Scenario.waitUntil(simulation, Invariant.RECOVERY, "the first layout", () -> workerStatus.isServing());
         List<SimulatedNode> workers = cluster.getNodes(NodeRole.WORKER);
@@ -75,11 +75,13 @@ final class ClusterOperator {
                 cluster.addNode(NodeRole.WORKER);
             }
         }
-        if (random.nextBoolean()) {
-            Scenario.waitUntil(simulation, Invariant.RECOVERY, "a pending layout", () -> {
-                refreshStatus();
-                return workerStatus.pendingGroupCount() != null || workerStatus.groupCount() != groupCount;
-            });
+        waitForFreshStatus(
+                "a pending layout",
+                () -> workerStatus.pendingGroupCount() != null || workerStatus.groupCount() != groupCount);
+        int offsetMillis = random.nextInt(-1_500, 2_000);
+        if (offsetMillis >= 0) {
+            waitForFreshStatus("the layouts to switch", () -> workerStatus.groupCount() != groupCount);
+            simulation.runFor(Duration.ofMillis(offsetMillis));
         }
     }
 
@@ -103,6 +105,14 @@ final class ClusterOperator {
         Scenario.waitUntil(simulation, Invariant.REPAIR, "the log nodes to be drained", () -> {
             ClusterStatus status = simulation.runUntilComplete(sequencers.getClusterStatus(), STATUS_TIMEOUT);
             return status.nodes().stream().noneMatch(node -> node.state() == NodeStatus.State.DRAINING);
+        });
+    }
+
+    /** Polls more often than {@link #STATUS_INTERVAL}, because a pending layout may exist for less time than that. */
+    private void waitForFreshStatus(String description, BooleanSupplier condition) {
+        waitForWorkers(description, () -> {
+            refreshStatus();
+            return condition.getAsBoolean();
         });
     }
 
