@@ -110,3 +110,6 @@ A model that wrote none of them reviewed the day's changes to the checks.
 | Any bare cursor inside an error may be refused, not only one after a snapshot in that error | Documented, not tightened: a client does not learn the timestamp of a snapshot whose connection broke. |
 | A filtered ad hoc query of a view in error is not compared | Documented. |
 | Counting only the time of service closes a false violation, but frequent outages can suppress the 20 s rule | Documented. |
+
+No filter of `verify` was an equality, so until the last runs it exercised neither key lookups nor the workers' filtering of
+feeds by key. Two of three views with an integer first column are now filtered by `= 2`. Text keys still are not.

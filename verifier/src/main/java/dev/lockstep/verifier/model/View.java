@@ -4,6 +4,8 @@ import java.util.List;
 
 /** A materialized view that the verifier creates. {@code index} is its position in the schema. */
 public record View(int index, String name, Kind kind, String query, List<Column> columns) {
+    private static final String FILTER_KEY = "2";
+
     public enum Kind {
         /** A view of the workload; PostgreSQL is its oracle. */
         QUERY,
@@ -20,6 +22,9 @@ public record View(int index, String name, Kind kind, String query, List<Column>
     /** Returns a SQL predicate on the first column, which is true for the rows that {@link #matchesFilter} accepts. */
     public String getFilter() {
         Column column = columns.getFirst();
+        if (hasEqualityFilter()) {
+            return "\"%s\" = %s".formatted(column.name(), FILTER_KEY);
+        }
         String template =
                 column.isInteger() ? "\"%s\" %% 2 = 0" : isText(column) ? "\"%s\" < 'm'" : "\"%s\" IS NOT NULL";
         return template.formatted(column.name());
@@ -28,10 +33,18 @@ public record View(int index, String name, Kind kind, String query, List<Column>
     public boolean matchesFilter(Row row) {
         Column column = columns.getFirst();
         String value = row.getValue(0);
+        if (hasEqualityFilter()) {
+            return value.equals(FILTER_KEY);
+        }
         if (value.equals(Column.NULL)) {
             return false;
         }
         return column.isInteger() ? Long.parseLong(value) % 2 == 0 : !isText(column) || value.compareTo("m") < 0;
+    }
+
+    /** An equality makes a read a key lookup, and lets the workers filter a feed. */
+    private boolean hasEqualityFilter() {
+        return columns.getFirst().isInteger() && index % 3 != 2;
     }
 
     private static boolean isText(Column column) {
