@@ -261,7 +261,10 @@ record ChainRequest(
         MeasureDefinition summed = new MeasureDefinition(
                 measure.conditions(), product.map(Factorization::base).orElse(term));
         if (sumsEarly && openTemporalFilters.isEmpty() && (term == null || product.isPresent())) {
-            MeasureDefinition partial = summed.retainConditions(condition -> Scalars.isAvailable(condition, level)
+            boolean filtersEarly =
+                    product.map(Factorization::allowsFilteredBase).orElse(true);
+            MeasureDefinition partial = summed.retainConditions(condition -> filtersEarly
+                    && Scalars.isAvailable(condition, level)
                     && !openPredicates.contains(condition)
                     && (term == null || !SumTerm.isSignTest(condition, term)));
             Sets.difference(summed.conditions(), partial.conditions()).forEach(addKeys);

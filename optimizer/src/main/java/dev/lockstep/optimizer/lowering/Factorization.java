@@ -5,6 +5,7 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.Scalars;
 import java.util.ArrayList;
@@ -38,6 +39,14 @@ record Factorization(Expression base, List<Expression> factors) {
                         .flatMap(operand -> listOperands(operand).stream())
                         .toList()
                 : List.of(term);
+    }
+
+    /**
+     * Returns whether the base may be summed under a condition. An error in a factor counts once for each summed row, including
+     * the rows that the condition rejects, so the condition must be applied after a factor that can fail.
+     */
+    boolean allowsFilteredBase() {
+        return factors.stream().noneMatch(Expressions::isFallible);
     }
 
     private static boolean isExactProduct(Expression expression) {

@@ -253,6 +253,8 @@ record RowStream(
         return Stream.ofNullable(term)
                 .flatMap(product -> Factorization.listAll(product).stream())
                 .filter(product -> product.base().equals(summed)
+                        && (product.allowsFilteredBase()
+                                || measures.get(index).conditions().isEmpty())
                         && product.factors().stream().allMatch(this::canBind))
                 .findFirst()
                 .map(product -> new Measure.Product(
