@@ -31,3 +31,17 @@ size, in the linked entries.
   and 70 to 141 ms afterwards. The checkpoint of the loaded 15 GB is the suspected cause.
 - **A load sweep found a wrong answer** that no test had: at 750,000 transactions/s, one query of the Java client returned no rows.
   [feed-selection.md](feed-selection.md) has the cause.
+
+## A failed series
+
+The baseline and cbc6faf were to alternate three times on one machine, the latter with all six scenarios of `cluster.sh` on one cluster.
+It gave no usable comparison, because the script printed its figures only at the end.
+
+- The baseline had not finished its warm-up at scale 1 after 150 s, twice, and was killed, which left its data on the disk.
+- The first run of cbc6faf completed `peak`, in which no transaction took over 131 ms, and the next three scenarios. In `faults`, latency
+  reached 3.1 s two seconds after the paused worker resumed. From 39 s on, about seven minutes into the cluster's life, transactions
+  waited for minutes, and the run was killed at its time limit.
+- Every later run on that machine failed from its start, the baseline's too.
+
+A full disk would explain the last two, since retention needs up to 200 GB, but the free space was not recorded and the logs are lost.
+The cause is **not confirmed**. Give each scenario its own cluster unless the disk is that large, and print each result as it arrives.
