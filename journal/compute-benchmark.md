@@ -74,6 +74,10 @@ The final series, at 5d162ac on other machines, gave 4.7 and 5.5 times on one th
 the two commits that explains 4.7 against 3.7, so the six pairs together, 3.7 to 4.9 times with a median of 4.0, are the better estimate.
 That is 26% to 46% of the roofline.
 
+Both series used the prefetch instruction through machine code, which was then removed ([keyed-state.md](keyed-state.md)). Without it, at dffad8c
+on twelve other machines, the ratios were 3.1 and 5.3 on one thread and 2.8 and 3.0 on eight. The two builds did not alternate, so the
+drop is not separated from the difference between machines; it is larger than the 7% that the change had measured by itself.
+
 The operators' times, in ns per transaction, from a run with 8M accounts that both profilers slowed to 4,880:
 
 | Work | Roofline | Before | Now |
