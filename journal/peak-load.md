@@ -17,6 +17,7 @@ size, in the linked entries.
 | fec03cc | [Direct I/O, lanes and paced deletion](disk-access.md) | 40 s | 85, 85, 93 | 12.4, 12.3, 12.1; in the median run 6.9, 3.1, 1.3, 0.9 |
 | e6c5e98 | [Batched input](ingest-cost.md), [selection on the workers](feed-selection.md), [operators by column](compute-benchmark.md) | 25 s | 90 | 10.8: 6.4, 3.2, 0.7, 0.5 |
 | 1a5efaf | Cheaper feed writes and [smaller checkpoints](checkpoints.md), every 10 s | 120 s | 105 | 10.7: 7.0, 2.4, 0.9, 0.5 |
+| c394c1f | Bug fixes, and prefetching by loads alone | 120 s | 78 | 10.1: 6.7, 2.2, 0.8, 0.5 |
 
 [performance.md](../docs/performance.md) has the current figures.
 
@@ -43,5 +44,6 @@ It gave no usable comparison, because the script printed its figures only at the
   waited for minutes, and the run was killed at its time limit.
 - Every later run on that machine failed from its start, the baseline's too.
 
-A full disk would explain the last two, since retention needs up to 200 GB, but the free space was not recorded and the logs are lost.
-The cause is **not confirmed**. Give each scenario its own cluster unless the disk is that large, and print each result as it arrives.
+A full disk would explain the last two. Such a machine has 80 GB free, and later runs filled 250 MB/s, which exhausts that in under
+six minutes; `faults` passed on a new cluster. The failed run's free space was not recorded and its logs are lost, so the cause is inferred.
+Give each scenario its own cluster unless the disk is that large, and print each result as it arrives.
