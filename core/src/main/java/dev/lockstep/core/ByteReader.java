@@ -154,15 +154,21 @@ public final class ByteReader {
 
     /** Reads a format's version number and refuses any but supportedVersion. */
     public void checkVersion(String formatName, int supportedVersion) {
+        readVersion(formatName, supportedVersion, supportedVersion);
+    }
+
+    /** Reads a format's version number and refuses any outside minVersion to maxVersion. */
+    public int readVersion(String formatName, int minVersion, int maxVersion) {
         long version = readVarint();
-        if (version != supportedVersion) {
+        if (version < minVersion || version > maxVersion) {
             throw LockstepException.format(
                     ErrorCode.DATA_CORRUPTED,
-                    "%s has version=%d; this release reads version %d",
+                    "%s has version=%d; this release reads version %s",
                     formatName,
                     version,
-                    supportedVersion);
+                    minVersion == maxVersion ? maxVersion : minVersion + " to " + maxVersion);
         }
+        return (int) version;
     }
 
     public LockstepException createMalformedError(String fieldName, long value) {

@@ -15,7 +15,8 @@ import dev.lockstep.core.LockstepException;
  * </pre>
  */
 public final class CatalogCodec {
-    private static final int FORMAT_VERSION = 2;
+    private static final int MIN_FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private CatalogCodec() {}
 
@@ -47,13 +48,13 @@ public final class CatalogCodec {
                     ErrorCode.DATA_CORRUPTED, "catalog of sizeBytes=%d fails its checksum", bytes.length);
         }
         ByteReader reader = new ByteReader(bytes, 0, contentSize);
-        reader.checkVersion("catalog", FORMAT_VERSION);
+        int formatVersion = reader.readVersion("catalog", MIN_FORMAT_VERSION, FORMAT_VERSION);
         Catalog.Builder builder =
                 new Catalog.Builder().setVersion(reader.readVarint()).setNextId(reader.readVarintAsInt());
-        reader.readList(CatalogTable::readFrom).forEach(builder::putRelation);
-        reader.readList(CatalogView::readFrom).forEach(builder::putRelation);
-        reader.readList(CatalogUser::readFrom).forEach(builder::putUser);
-        reader.readList(CatalogConnector::readFrom).forEach(builder::putConnector);
+        reader.readList(_ -> CatalogTable.readFrom(reader, formatVersion)).forEach(builder::putRelation);
+        reader.readList(_ -> CatalogView.readFrom(reader, formatVersion)).forEach(builder::putRelation);
+        reader.readList(_ -> CatalogUser.readFrom(reader, formatVersion)).forEach(builder::putUser);
+        reader.readList(_ -> CatalogConnector.readFrom(reader, formatVersion)).forEach(builder::putConnector);
         return builder.setPhysicalPlan(reader.readBytes())
                 .setCreationVersions(reader::readVarint)
                 .build();

@@ -44,7 +44,7 @@ public record CatalogConnector(
                 (option, _) -> writer.writeString(option.getKey()).writeString(option.getValue()));
     }
 
-    static CatalogConnector readFrom(ByteReader reader) {
+    static CatalogConnector readFrom(ByteReader reader, int formatVersion) {
         return new CatalogConnector(
                 reader.readVarintAsInt(),
                 reader.readString(),

@@ -52,7 +52,7 @@ public record CatalogTable(
         writer.writeList(defaults, ExpressionCodec::write).writeNullable(retention, TableRetention::writeTo);
     }
 
-    static CatalogTable readFrom(ByteReader reader) {
+    static CatalogTable readFrom(ByteReader reader, int formatVersion) {
         return new CatalogTable(
                 TableDefinition.readFrom(reader),
                 reader.readList(ExpressionCodec::read),

@@ -27,7 +27,7 @@ public record CatalogUser(String name, @Nullable ScramVerifier verifier, boolean
                 .writeList(grants, Grant::writeTo);
     }
 
-    static CatalogUser readFrom(ByteReader reader) {
+    static CatalogUser readFrom(ByteReader reader, int formatVersion) {
         return new CatalogUser(
                 reader.readString(),
                 reader.readNullable(ScramVerifier::readFrom),

@@ -47,7 +47,7 @@ public record CatalogView(
                 .writeVarint(historyRetention.toMillis());
     }
 
-    static CatalogView readFrom(ByteReader reader) {
+    static CatalogView readFrom(ByteReader reader, int formatVersion) {
         return new CatalogView(
                 reader.readVarintAsInt(),
                 reader.readString(),
