@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.Hashing;
 import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.transport.rpc.StoredCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RaftFileFormat {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
+    private static final int OLDEST_VERSION = 4;
 
     private static final int PREFIX_BYTES = 8;
-    private static final RecordCodec<Frame> CODEC = RecordCodec.of(Frame.class);
+    private static final StoredCodec<Frame> CODEC = StoredCodec.of(Frame.class);
+
+    /** The header is positional in every version, so that any release can name the version that it refuses. */
+    private static final byte[] HEADER = RecordCodec.of(Frame.class).encode(new Header(VERSION));
 
     sealed interface Frame {}
 
@@ -47,8 +51,10 @@ final class RaftFileFormat {
     private RaftFileFormat() {}
 
     static List<ByteBuffer> encodeLog(List<? extends Frame> frames) {
-        return encodeFrames(
-                Stream.concat(Stream.of(new Header(VERSION)), frames.stream()).toList());
+        List<ByteBuffer> pieces = new ArrayList<>();
+        addPayload(HEADER, pieces);
+        pieces.addAll(encodeFrames(frames));
+        return pieces;
     }
 
     static List<ByteBuffer> encodeFrames(List<? extends Frame> frames) {
@@ -104,7 +110,10 @@ final class RaftFileFormat {
         }
         if (!payloads.isEmpty()) {
             int version = ((Header) CODEC.decode(payloads.removeFirst())).formatVersion();
-            checkState(version == VERSION, "formatVersion=%s of a sequencer file is not supported", version);
+            checkState(
+                    version >= OLDEST_VERSION && version <= VERSION,
+                    "formatVersion=%s of a sequencer file is not supported",
+                    version);
         }
         return payloads;
     }

@@ -4,13 +4,13 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
-import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.transport.rpc.StoredCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the Raft log. Its encoding is part of the sequencers' file format. */
 public sealed interface Command {
-    RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
+    StoredCodec<Command> CODEC = StoredCodec.of(Command.class);
 
     /** Creates the next timestamp record, at {@code timestamp} or just after the previous record. */
     record CommitTimestamp(

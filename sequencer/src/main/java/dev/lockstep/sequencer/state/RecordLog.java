@@ -7,7 +7,7 @@ import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
-import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.transport.rpc.StoredCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * record then refers to.
  */
 final class RecordLog {
-    private static final RecordCodec<TimestampRecord> CODEC = RecordCodec.of(TimestampRecord.class);
+    private static final StoredCodec<TimestampRecord> CODEC = StoredCodec.of(TimestampRecord.class);
     private static final int PAGE_RECORD_COUNT = 256;
     private static final int FILTER_BUFFER_BYTES = 8 << 10;
     private static final int MAX_DECODED_RECORD_COUNT = 1_024;

@@ -4,14 +4,14 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.WorkerState;
-import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.transport.rpc.StoredCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** One chunk of a Raft snapshot. Its encoding is part of the sequencers' file format. */
 sealed interface SnapshotPart {
-    RecordCodec<SnapshotPart> CODEC = RecordCodec.of(SnapshotPart.class);
+    StoredCodec<SnapshotPart> CODEC = StoredCodec.of(SnapshotPart.class);
 
     /** The first chunk: everything that is small. */
     record Summary(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Primitives;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
@@ -70,12 +71,32 @@ final class FieldCodecs {
                     (out, value) -> writeBytes(out, value.getBytes(UTF_8)),
                     in -> new String(readBytes(in), UTF_8)));
 
-    private FieldCodecs() {}
+    static final FieldCodecs ALL_MEMBERS = new FieldCodecs(true);
 
-    static FieldCodec forType(Type type) {
+    /** Leaves out the members that have a {@link Tag}, which release 0.1.0 did not store. */
+    static final FieldCodecs UNTAGGED_MEMBERS = new FieldCodecs(false);
+
+    private final boolean includesTaggedMembers;
+
+    private FieldCodecs(boolean includesTaggedMembers) {
+        this.includesTaggedMembers = includesTaggedMembers;
+    }
+
+    boolean includesMember(AnnotatedElement member) {
+        return includesTaggedMembers || !member.isAnnotationPresent(Tag.class);
+    }
+
+    /** Returns the permitted subtypes in name order. */
+    static List<Class<?>> listSubtypes(Class<?> sealedType) {
+        return Arrays.<Class<?>>stream(sealedType.getPermittedSubclasses())
+                .sorted(Comparator.comparing(Class::getName))
+                .toList();
+    }
+
+    FieldCodec forType(Type type) {
         return switch (type) {
             case Class<?> enumeration when enumeration.isEnum() -> forEnum(enumeration.getEnumConstants());
-            case Class<?> record when record.isRecord() -> new RecordFieldCodec(record);
+            case Class<?> record when record.isRecord() -> new RecordFieldCodec(record, this);
             case Class<?> simple
             when SIMPLE_CODECS.containsKey(Primitives.wrap(simple)) ->
                 requireNonNull(SIMPLE_CODECS.get(Primitives.wrap(simple)));
@@ -102,23 +123,22 @@ final class FieldCodecs {
     }
 
     /** The tag is the index of the subtype in name order. */
-    private static FieldCodec forSealedType(Class<?> type) {
-        Class<?>[] subtypes = type.getPermittedSubclasses();
-        Arrays.sort(subtypes, Comparator.comparing(Class::getName));
-        List<FieldCodec> codecs =
-                Arrays.stream(subtypes).map(FieldCodecs::forType).toList();
+    private FieldCodec forSealedType(Class<?> type) {
+        List<Class<?>> subtypes =
+                listSubtypes(type).stream().filter(this::includesMember).toList();
+        List<FieldCodec> codecs = subtypes.stream().map(this::forType).toList();
         return new FunctionCodec<Object>(
-                value -> 1 + codecs.get(findTag(subtypes, value)).getSizeBytes(value),
+                value -> 1 + codecs.get(findSubtype(subtypes, value)).getSizeBytes(value),
                 (out, value) -> {
-                    int tag = findTag(subtypes, value);
+                    int tag = findSubtype(subtypes, value);
                     codecs.get(tag).write(out.put((byte) tag), value);
                 },
                 in -> requireNonNull(codecs.get(in.get()).read(in)));
     }
 
-    private static int findTag(Class<?>[] subtypes, Object value) {
+    static int findSubtype(List<Class<?>> subtypes, Object value) {
         int tag = 0;
-        while (!subtypes[tag].isInstance(value)) {
+        while (!subtypes.get(tag).isInstance(value)) {
             tag++;
         }
         return tag;

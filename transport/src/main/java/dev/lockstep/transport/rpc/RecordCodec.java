@@ -8,7 +8,7 @@ import java.util.Objects;
  * A binary codec derived from a record's declaration.
  *
  * <p>Components are written in declaration order without names or tags, so changing a record changes its format; a
- * stored record needs its own version and checksum. Supported component types: {@code boolean}, {@code int}, {@code
+ * stored record that may change uses {@link StoredCodec}. Supported component types: {@code boolean}, {@code int}, {@code
  * long}, {@code double} and their boxes, {@code String}, {@code byte[]}, {@code int[]}, {@code long[]}, enums (by
  * ordinal), {@code List}, {@code Set} and {@code Map} (order is preserved), records, sealed interfaces of records, and
  * any of these marked {@code @Nullable}. Recursive and generic records are not supported. A {@code
@@ -19,13 +19,13 @@ public final class RecordCodec<T> {
     private final Class<T> type;
     private final FieldCodec codec;
 
-    private RecordCodec(Class<T> type) {
+    RecordCodec(Class<T> type, FieldCodecs codecs) {
         this.type = type;
-        this.codec = FieldCodecs.forType(type);
+        this.codec = codecs.forType(type);
     }
 
     public static <T> RecordCodec<T> of(Class<T> type) {
-        return new RecordCodec<>(type);
+        return new RecordCodec<>(type, FieldCodecs.ALL_MEMBERS);
     }
 
     public byte[] encode(T value) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
 public record GroupManifest(
         int formatVersion, List<byte[]> shardManifests, HistoryManifest history, long catalogChangeTimestamp) {
     static final int FORMAT_VERSION = 1;
-    static final RecordCodec<GroupManifest> CODEC = RecordCodec.of(GroupManifest.class);
+    static final StoredCodec<GroupManifest> CODEC = StoredCodec.of(GroupManifest.class);
     static final RecordCodec<BlobId> LOCATOR_CODEC = RecordCodec.of(BlobId.class);
 
     public GroupManifest {

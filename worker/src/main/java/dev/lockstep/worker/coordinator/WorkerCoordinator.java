@@ -9,9 +9,9 @@ import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
-import dev.lockstep.transport.rpc.RecordCodec;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
+import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.status.Heartbeats;
 import dev.lockstep.worker.status.ReplicaStatus;
@@ -47,7 +47,7 @@ public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int FORMAT_VERSION = 5;
-    private static final RecordCodec<StoredTopology> CODEC = RecordCodec.of(StoredTopology.class);
+    private static final StoredCodec<StoredTopology> CODEC = StoredCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
     private record StoredTopology(int formatVersion, Topology topology, List<Checkpoint> replayBases) {
