@@ -36,6 +36,9 @@ public class LockstepException extends RuntimeException {
         if (failure instanceof LockstepException exception) {
             return exception;
         }
+        if (failure instanceof AbortedException aborted) {
+            return aborted.getReason();
+        }
         Throwable cause = failure.getCause();
         if (cause != null && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
             return from(cause);

@@ -10,6 +10,9 @@ import java.util.Arrays;
 public final class TextWords {
     public static final int MAX_INLINE_BYTES = 7;
 
+    /** Shorter text is covered by the charge for its row. */
+    private static final int MIN_CHARGED_BYTES = 48;
+
     private TextWords() {}
 
     public static long fromString(String text, ValuePool pool) {
@@ -19,13 +22,16 @@ public final class TextWords {
 
     public static long fromUtf8(byte[] bytes, int offset, int length, ValuePool pool) {
         if (length > MAX_INLINE_BYTES) {
+            chargeWork(length);
             return pool.intern(bytes, offset, length);
         }
         return Long.reverseBytes(LittleEndian.getUnsigned(bytes, offset, length)) >>> Byte.SIZE;
     }
 
     public static String toString(long word, ValuePool pool) {
-        return new String(toUtf8(word, pool), StandardCharsets.UTF_8);
+        byte[] bytes = toUtf8(word, pool);
+        chargeWork(bytes.length);
+        return new String(bytes, StandardCharsets.UTF_8);
     }
 
     /** Returns the bytes, which the caller must not modify. */
@@ -59,6 +65,12 @@ public final class TextWords {
             return Long.compare(left, right);
         }
         return Arrays.compareUnsigned(toUtf8(left, pool), toUtf8(right, pool));
+    }
+
+    private static void chargeWork(int byteCount) {
+        if (byteCount >= MIN_CHARGED_BYTES) {
+            WorkBudget.chargeCurrent(byteCount);
+        }
     }
 
     private static int getInlineLength(long word) {

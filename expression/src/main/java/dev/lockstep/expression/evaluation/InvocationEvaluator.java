@@ -57,6 +57,9 @@ final class InvocationEvaluator implements Evaluator {
             if (exception.getCause() instanceof LockstepException failure) {
                 return Words.fromError(failure.getCode());
             }
+            if (exception.getCause() instanceof RuntimeException failure) {
+                throw failure;
+            }
             throw new LinkageError("cannot invoke method=" + invocation.method(), exception);
         }
     }
