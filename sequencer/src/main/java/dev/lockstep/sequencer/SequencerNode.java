@@ -51,6 +51,7 @@ public final class SequencerNode {
     private final SequencerClient client;
     private @Nullable RaftReplica replica;
     private @Nullable Leadership leadership;
+    private byte[] initialControl = new byte[0];
 
     /** Starts the member. A new group forms by itself once all configured members run with empty disks. */
     public SequencerNode(Messenger messenger, SequencerConfiguration configuration, NodeDescriptor descriptor) {
@@ -127,6 +128,19 @@ public final class SequencerNode {
         }
     }
 
+    /** Sets the {@link TimestampRecord#control} of a new log's first record. Call it before this member can lead. */
+    public void setInitialControl(byte[] control) {
+        initialControl = control;
+    }
+
+    /** Sets the {@link TimestampRecord#control} of the next record, unless it is replaced or the leadership is lost first. */
+    public void appendControl(byte[] control) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.getIssuer().appendControl(control);
+        }
+    }
+
     /** Spaces the timestamps further apart during this term, so that a worker that is behind can gain on the others. */
     public void setLeavingSlack(boolean isLeavingSlack) {
         Leadership leader = getLeadership();
@@ -146,6 +160,7 @@ public final class SequencerNode {
         if (leadership == null && term != 0) {
             LOGGER.info("This sequencer leads term={} from timestamp={}", term, state.getLatestTimestamp());
             leadership = new Leadership(messenger, configuration, requireNonNull(replica), state, followers);
+            leadership.getIssuer().setInitialControl(initialControl);
         }
         return leadership;
     }

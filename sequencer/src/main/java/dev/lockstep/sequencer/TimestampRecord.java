@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param entries the input, in the order in which it applies
  * @param catalog the catalog version that was committed at this timestamp, if any
  * @param checkpoint whether the workers checkpoint their state at the end of this timestamp
+ * @param control the workers' decisions that take effect at this timestamp, opaque to the sequencers; usually empty
  */
 public record TimestampRecord(
         long timestamp,
         long previousTimestamp,
         List<InputEntry> entries,
         @Nullable StoredCatalog catalog,
-        boolean checkpoint) {}
+        boolean checkpoint,
+        @Tag(6) byte[] control) {}

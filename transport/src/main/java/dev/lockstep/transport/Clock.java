@@ -12,4 +12,9 @@ public interface Clock {
     default long getMonotonicMillis() {
         return Math.floorDiv(getNanos(), 1_000_000L);
     }
+
+    /** Returns the CPU time of the calling thread, which leaves out its waits, preemption and garbage collection pauses. */
+    default long getThreadCpuNanos() {
+        return getNanos();
+    }
 }

@@ -7,4 +7,8 @@ public final class ResourceLimitException extends RuntimeException {
     public ResourceLimitException(String limitName, long limit) {
         super("exceeded %s=%d".formatted(limitName, limit));
     }
+
+    public ResourceLimitException(String limitName, long limit, long value) {
+        super("value=%d exceeds %s=%d".formatted(value, limitName, limit));
+    }
 }

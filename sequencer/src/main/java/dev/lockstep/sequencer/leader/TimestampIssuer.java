@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Groups the waiting submissions and catalog changes into timestamps during one term, and commits one at a time. */
 public final class TimestampIssuer {
+    private static final byte[] NO_CONTROL = new byte[0];
+
     private record PendingChange(CatalogChange change, CompletableFuture<CatalogChangeResponse> result) {}
 
     private final Environment environment;
@@ -34,6 +36,8 @@ public final class TimestampIssuer {
     private final RecordBudget budget;
     private final Map<Long, PendingChange> catalogChanges = new LinkedHashMap<>();
     private final int term;
+    private byte[] initialControl = NO_CONTROL;
+    private byte[] nextControl = NO_CONTROL;
     private boolean isCheckpointRequested;
     private boolean isCommitting;
 
@@ -78,6 +82,15 @@ public final class TimestampIssuer {
         issueWhenDue();
     }
 
+    public void setInitialControl(byte[] control) {
+        initialControl = control;
+    }
+
+    public void appendControl(byte[] control) {
+        nextControl = control;
+        issueWhenDue();
+    }
+
     public void setLeavingSlack(boolean isLeavingSlack) {
         pacer.setLeavingSlack(isLeavingSlack);
     }
@@ -93,7 +106,9 @@ public final class TimestampIssuer {
         boolean isAdmitting = isWithinBudget
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
-        boolean hasWork = !catalogChanges.isEmpty() || (isAdmitting && submissions.hasReadySubmission());
+        boolean hasWork = !catalogChanges.isEmpty()
+                || nextControl.length > 0
+                || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
         long dueMillis = pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
         long wakeMillis = isWithinBudget ? dueMillis : Math.min(dueMillis, budget.getAdmissionMillis());
@@ -125,7 +140,9 @@ public final class TimestampIssuer {
                         .findFirst()
                         .orElse(null),
                 isCheckpointRequested,
-                configuration.retention().toMillis());
+                configuration.retention().toMillis(),
+                previousTimestamp == 0 ? initialControl : nextControl);
+        nextControl = NO_CONTROL;
         isCheckpointRequested = false;
         isCommitting = true;
         pacer.recordIssue();

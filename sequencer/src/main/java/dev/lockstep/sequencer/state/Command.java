@@ -5,6 +5,7 @@ import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.transport.rpc.StoredCodec;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,8 @@ public sealed interface Command {
             List<Submission> submissions,
             @Nullable CatalogChange catalogChange,
             boolean checkpoint,
-            long retentionMillis)
+            long retentionMillis,
+            @Tag(6) byte[] control)
             implements Command {}
 
     /** Replaces the workers' register if it has {@code expectedVersion} and no added blob may be garbage. */

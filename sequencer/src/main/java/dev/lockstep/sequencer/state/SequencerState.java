@@ -125,7 +125,12 @@ public final class SequencerState implements ReplicatedStateMachine {
                     ? null
                     : catalogs.getCatalog(record.catalog().version());
             result.add(new TimestampRecord(
-                    record.timestamp(), record.previousTimestamp(), record.entries(), catalog, record.checkpoint()));
+                    record.timestamp(),
+                    record.previousTimestamp(),
+                    record.entries(),
+                    catalog,
+                    record.checkpoint(),
+                    record.control()));
             sizeBytes += (long) ESTIMATED_ENTRY_BYTES * record.entries().size()
                     + (catalog == null ? 0 : catalog.bytes().length);
         }
@@ -222,7 +227,12 @@ public final class SequencerState implements ReplicatedStateMachine {
                 commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), timestamp);
         records.appendRecord(
                 new TimestampRecord(
-                        timestamp, latestTimestamp, admission.getAcceptedEntries(), reference, commit.checkpoint()),
+                        timestamp,
+                        latestTimestamp,
+                        admission.getAcceptedEntries(),
+                        reference,
+                        commit.checkpoint(),
+                        commit.control()),
                 uptimeMillis);
         batchInterval.recordTimestamp(
                 timestamp - latestTimestamp, !commit.submissions().isEmpty());

@@ -95,7 +95,7 @@ class RaftFileFormatTest {
                         new LogView(1, 3, List.of(new LogMember(address, "zone", "machine", 8, LogMember.State.DOWN)))),
                 new Command.UpdateWorkerState(0, new byte[] {9}, 10, List.of(blob), List.of(new BlobId(11, 12))),
                 new Command.CommitTimestamp(
-                        13, submissions, new CatalogChange(14, 0, new byte[] {15}, true), true, 16));
+                        13, submissions, new CatalogChange(14, 0, new byte[] {15}, true), true, 16, new byte[0]));
         List<Frame> frames = new ArrayList<>();
         frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false));
         for (Command command : commands) {

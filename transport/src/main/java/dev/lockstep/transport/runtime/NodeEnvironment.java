@@ -12,6 +12,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -44,6 +45,11 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     private static final long MAX_TASK_QUANTUM_MILLIS = 1;
 
     private static final Clock SYSTEM_CLOCK = new Clock() {
+        @Override
+        public long getThreadCpuNanos() {
+            return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        }
+
         @Override
         public long getNanos() {
             return System.nanoTime();
