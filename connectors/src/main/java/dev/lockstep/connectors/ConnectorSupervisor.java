@@ -7,6 +7,7 @@ import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,10 +70,19 @@ public final class ConnectorSupervisor {
         StatusTable.Leases leases = statusTable.readLeases();
         // The catalog is fetched after the leases, so a lease without a connector belongs to a dropped one.
         Catalog catalog = cluster.fetchCatalog();
+        cluster.gateway()
+                .getStatusReporter()
+                .getConnectors()
+                .setStatuses(catalog.getConnectors().stream()
+                        .map(leases::describeConnector)
+                        .toList());
+        if (migrateCatalog(catalog)) {
+            return;
+        }
         Map<Integer, CatalogConnector> connectors = new HashMap<>();
         catalog.getConnectors().forEach(connector -> connectors.put(connector.id(), connector));
         Map.copyOf(tasksById).forEach((id, task) -> {
-            if (!connectors.containsKey(id) || !leases.isHeldBy(id, gatewayName)) {
+            if (!task.getDefinition().equals(connectors.get(id)) || !leases.isHeldBy(id, gatewayName)) {
                 tasksById.remove(id);
                 task.stop();
             }
@@ -91,17 +102,32 @@ public final class ConnectorSupervisor {
         }
     }
 
+    /** Alters the connectors of release 0.1.0, which encrypts their passwords and adds the new system tables. */
+    private boolean migrateCatalog(Catalog catalog) {
+        String script = catalog.getConnectors().stream()
+                .filter(connector -> !ConnectorTable.hasAllTables(catalog)
+                        || connector.options().containsKey(CatalogConnector.PASSWORD))
+                .map(connector -> "ALTER %s %s RETRY;"
+                        .formatted(connector.direction(), SqlText.quoteIdentifier(connector.name())))
+                .collect(Collectors.joining());
+        if (!script.isEmpty()) {
+            cluster.openSession().executeScript(script, _ -> {});
+        }
+        return !script.isEmpty();
+    }
+
     private void superviseConnector(CatalogConnector connector, StatusTable.Leases leases) {
         if (leases.isHeldBy(connector.id(), gatewayName)) {
-            ConnectorTask task = tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector));
+            ConnectorTask task =
+                    tasksById.computeIfAbsent(connector.id(), id -> startTask(connector, leases.getInitialStatus(id)));
             statusTable.addStatus(connector, leases.timestamp(), task.getStatus());
         } else if (leases.isExpired(connector.id(), LEASE_MILLIS)) {
-            statusTable.addStatus(connector, leases.timestamp(), ConnectorContext.Status.INITIAL);
+            statusTable.addStatus(connector, leases.timestamp(), leases.getInitialStatus(connector.id()));
         }
     }
 
-    private ConnectorTask startTask(CatalogConnector definition) {
-        ConnectorContext context = new ConnectorContext(cluster, definition);
+    private ConnectorTask startTask(CatalogConnector definition, ConnectorContext.Status initialStatus) {
+        ConnectorContext context = new ConnectorContext(cluster, definition, initialStatus);
         Connector connector;
         if (definition.direction() == CatalogConnector.Direction.SINK) {
             connector = new PostgresSink(context);

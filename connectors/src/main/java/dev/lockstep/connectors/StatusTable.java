@@ -2,20 +2,25 @@ package dev.lockstep.connectors;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.gateway.status.ConnectorStatus;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.ConnectorTable;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes {@code lockstep.connectors}. One thread owns it. */
 final class StatusTable {
-    record Lease(String gatewayName, long heartbeatTimestamp) {}
+    record Lease(String gatewayName, long heartbeatTimestamp, ConnectorContext.Status status) {}
 
     /** The leases at one timestamp. Their age is measured in timestamps, so the gateways' clocks do not matter. */
     record Leases(long timestamp, Map<Integer, Lease> byConnectorId) {
@@ -27,6 +32,28 @@ final class StatusTable {
         boolean isExpired(int connectorId, long leaseMillis) {
             Lease lease = byConnectorId.get(connectorId);
             return lease == null || timestamp - lease.heartbeatTimestamp() > leaseMillis;
+        }
+
+        /** Returns the status with which a connector starts on a gateway: it keeps the last position and lag. */
+        ConnectorContext.Status getInitialStatus(int connectorId) {
+            Lease lease = byConnectorId.get(connectorId);
+            return new ConnectorContext.Status(
+                    ConnectorContext.State.STARTING,
+                    lease == null ? null : lease.status().position(),
+                    null,
+                    lease == null ? 0 : lease.status().currentAsOf());
+        }
+
+        ConnectorStatus describeConnector(CatalogConnector connector) {
+            Lease lease = byConnectorId.get(connector.id());
+            ConnectorContext.Status status = lease == null ? getInitialStatus(connector.id()) : lease.status();
+            return new ConnectorStatus(
+                    connector.name(),
+                    Ascii.toLowerCase(connector.direction().name()),
+                    lease == null ? null : lease.gatewayName(),
+                    status.getStateName(timestamp),
+                    status.currentAsOf(),
+                    status.lastError());
         }
     }
 
@@ -43,27 +70,40 @@ final class StatusTable {
     Leases readLeases() {
         builder.rollBackTransaction();
         Map<Integer, Lease> leases = new HashMap<>();
-        long timestamp = cluster.readRows(
-                "SELECT id, gateway, heartbeat_timestamp FROM " + ConnectorTable.STATUS.getTableName(),
-                row -> leases.put(Integer.parseInt(row[0]), new Lease(requireNonNull(row[1]), Long.parseLong(row[2]))));
+        String query = "SELECT id, gateway, heartbeat_timestamp, upper(state), position, last_error, %s FROM %s"
+                .formatted(
+                        ConnectorTable.hasAllTables(cluster.gateway().getCachedCatalog())
+                                ? "coalesce(heartbeat_timestamp - lag_ms, 0)"
+                                : "0",
+                        ConnectorTable.STATUS.getTableName());
+        long timestamp = cluster.readRows(query, row -> {
+            ConnectorContext.Status status = new ConnectorContext.Status(
+                    ConnectorContext.State.valueOf(requireNonNull(row[3])), row[4], row[5], Long.parseLong(row[6]));
+            leases.put(Integer.parseInt(row[0]), new Lease(requireNonNull(row[1]), Long.parseLong(row[2]), status));
+        });
         return new Leases(timestamp, leases);
     }
 
     /** Adds a row, which claims or renews the connector's lease. */
     void addStatus(CatalogConnector connector, long timestamp, ConnectorContext.Status status) {
-        Drafts.insertRow(
-                createDraft(),
-                (long) connector.id(),
-                connector.name(),
-                gatewayName,
-                timestamp,
-                status.state().name().toLowerCase(Locale.ROOT),
-                status.position(),
-                status.lastError());
+        @Nullable
+        Object[] row = {
+            (long) connector.id(),
+            connector.name(),
+            gatewayName,
+            timestamp,
+            status.getStateName(timestamp),
+            status.position(),
+            status.lastError(),
+            status.getLagMillis(timestamp)
+        };
+        createDrafts()
+                .forEach(draft -> Drafts.insertRow(
+                        draft, Arrays.copyOf(row, draft.getTable().columns().size())));
     }
 
     void addDeletion(int connectorId) {
-        Drafts.deleteRow(createDraft(), (long) connectorId);
+        createDrafts().forEach(draft -> Drafts.deleteRow(draft, (long) connectorId));
     }
 
     void commitChanges() {
@@ -72,7 +112,10 @@ final class StatusTable {
         }
     }
 
-    private ChangeDraft createDraft() {
-        return cluster.createDraft(ConnectorTable.STATUS, builder);
+    private Stream<ChangeDraft> createDrafts() {
+        Catalog catalog = cluster.gateway().getCachedCatalog();
+        return Stream.of(ConnectorTable.STATUS.getTableName(), ConnectorTable.PREVIOUS_STATUS_NAME)
+                .filter(name -> catalog.findRelation(name) != null)
+                .map(name -> new ChangeDraft(catalog.getTable(name).definition(), builder));
     }
 }

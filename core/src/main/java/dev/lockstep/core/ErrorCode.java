@@ -77,7 +77,11 @@ public enum ErrorCode {
 
     // Faults.
     DATA_CORRUPTED(500, "XX001", Category.INTERNAL),
-    INTERNAL_ERROR(501, "XX000", Category.INTERNAL);
+    INTERNAL_ERROR(501, "XX000", Category.INTERNAL),
+
+    // Sources.
+    UNREPRESENTABLE_SOURCE_VALUE(40, "22000", Category.INPUT),
+    SOURCE_UNAVAILABLE(440, "57P03", Category.RETRYABLE);
 
     /** Who can fix an error. */
     public enum Category {

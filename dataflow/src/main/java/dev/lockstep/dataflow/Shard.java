@@ -62,6 +62,7 @@ public final class Shard implements AutoCloseable {
     private final OperatorTimer timer = new OperatorTimer();
     private final Prefetcher prefetcher = new Prefetcher();
     private final BaseTables tables;
+    private final UnavailableTables unavailableTables;
     private final ShardReader reader;
     private final Outboxes outboxes;
     private final PlanManager plans;
@@ -86,6 +87,7 @@ public final class Shard implements AutoCloseable {
         int shardCount = configuration.shardCount();
         errors = new ErrorCounts(store);
         tables = new BaseTables(store, shardIndex, shardCount);
+        unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount, store.getPool());
         ShardContext context = new ShardContext(
@@ -94,7 +96,7 @@ public final class Shard implements AutoCloseable {
         failures = new FailureTracker(context, plans);
         plans.restoreState(planState, isRescaled);
         failures.applyFailures();
-        reader.recordErrors(ViewErrors.listErrors(plans.getActiveGraph(), errors));
+        reader.recordErrors(listErrors());
     }
 
     /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may backfill. */
@@ -128,6 +130,9 @@ public final class Shard implements AutoCloseable {
                 input.timestamp(),
                 getTimestamp());
         store.beginStep(input.timestamp());
+        segments = configuration.shardIndex() == 0
+                ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
+                : input.segments();
         if (input.catalog() != null) {
             plans.beginChange(input.catalog());
         }
@@ -137,7 +142,7 @@ public final class Shard implements AutoCloseable {
         if (heapGuard != null) {
             heapGuard.reset();
         }
-        segments = input.segments();
+
         stageCount = plans.isBackfilling() ? MIN_BACKFILL_STAGE_COUNT : 0;
         for (Graph graph : plans.getGraphs()) {
             stageCount = Math.max(stageCount, graph.getStageCount());
@@ -203,7 +208,7 @@ public final class Shard implements AutoCloseable {
             plans.switchPlan();
             failures.applyFailures();
         }
-        List<ViewError> viewErrors = ViewErrors.listErrors(plans.getActiveGraph(), errors);
+        List<ViewError> viewErrors = listErrors();
         reader.recordErrors(viewErrors);
         plans.releaseRetiredOperators();
         store.getPool().sweep();
@@ -274,6 +279,11 @@ public final class Shard implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private List<ViewError> listErrors() {
+        return unavailableTables.addErrors(
+                ViewErrors.listErrors(plans.getActiveGraph(), errors), getActiveCatalog(), getLatestCatalog());
     }
 
     private void routeSegments(Outbox outbox) {

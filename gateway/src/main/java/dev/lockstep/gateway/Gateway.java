@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.gateway.feed.FeedHub;
@@ -17,6 +18,7 @@ import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.ScramVerifier;
+import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
@@ -31,6 +33,7 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,7 @@ public final class Gateway implements Backend {
     private final FeedHub feeds;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
+    private volatile SecretCipher secretCipher = SecretCipher.EPHEMERAL;
 
     /** Starts the gateway. If the cluster is new, it creates the superuser with initialPassword. */
     public Gateway(Environment environment, SequencerClient sequencer, WorkerClient workers, String initialPassword) {
@@ -134,6 +138,23 @@ public final class Gateway implements Backend {
     @Override
     public RowScan openScan(Snapshot snapshot, ReadRequest request) {
         return new ClusterScan(environment, scanRouter, viewStates, snapshot, request);
+    }
+
+    /** Opens a scan of a table that works while its source keeps it unavailable. */
+    public RowScan openUncheckedScan(Snapshot snapshot, ReadRequest request) {
+        Supplier<RowScan> scan = Suppliers.memoize(() -> scanRouter.openScan(snapshot, request));
+        return () ->
+                EventLoopCalls.callOnEventLoop(environment, () -> scan.get().fetchPages());
+    }
+
+    @Override
+    public SecretCipher getSecretCipher() {
+        return secretCipher;
+    }
+
+    /** Sets the cipher that all gateways share. It must precede the first session. */
+    public void setSecretCipher(SecretCipher cipher) {
+        secretCipher = cipher;
     }
 
     @Override

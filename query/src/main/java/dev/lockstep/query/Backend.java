@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.SecretCipher;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +26,11 @@ public interface Backend {
 
     /** Starts a scan of a table or materialized view at the snapshot. It fails if the view is in error there. */
     RowScan openScan(Snapshot snapshot, ReadRequest request);
+
+    /** Returns the cipher of the passwords in the catalog. */
+    default SecretCipher getSecretCipher() {
+        return SecretCipher.EPHEMERAL;
+    }
 
     /** Starts a transaction that has no producer. */
     TransactionWriter beginTransaction();

@@ -59,6 +59,12 @@ final class SessionBinder {
         BoundStatement bound = Binder.bind(catalog, parsed, values);
         bound.checkAccess(catalog, user);
         lastCatalogVersion = catalog.getVersion();
+        if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
+            return new Statement.ChangeCatalog(
+                    change.commandTag(),
+                    backend.getSecretCipher().encryptPasswords(change.catalog()),
+                    change.notices());
+        }
         return bound.statement();
     }
 

@@ -7,6 +7,7 @@ import dev.lockstep.gateway.server.GatewayOptions;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.pgwire.PgwireOptions;
 import dev.lockstep.pgwire.PgwireServer;
+import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
@@ -46,6 +47,7 @@ final class GatewayAssembly {
                 })
                 .join();
         Gateway gateway = components.gateway();
+        gateway.setSecretCipher(new SecretCipher(options.secret()));
         ConnectorSupervisor.start(
                 new GatewayAccess(environment, gateway, components.workers().getCoordinator()), descriptor.name());
         SslContext sslContext =

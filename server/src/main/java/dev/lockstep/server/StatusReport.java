@@ -2,6 +2,8 @@ package dev.lockstep.server;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -87,6 +89,10 @@ public final class StatusReport {
                 }
                 fields.put("health", formatConstant(node.state()));
                 node.attributes().forEach((name, text) -> fields.putIfAbsent(name, parseAttribute(text)));
+                if (fields.remove(StatusReporter.CONNECTORS_ATTRIBUTE) instanceof String json
+                        && node.state() == NodeStatus.State.UP) {
+                    clusterFields.put("connectors", JsonSupport.MAPPER.readValue(json, List.class));
+                }
             }
             nodesByAddress.forEach((address, fields) ->
                     fields.computeIfPresent("is_leader", (_, _) -> address.equals(status.leader())));

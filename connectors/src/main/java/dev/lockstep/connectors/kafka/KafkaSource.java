@@ -113,7 +113,7 @@ public final class KafkaSource implements Connector {
     /** Uses the syntax of the option {@code start_offsets}. */
     static String formatOffsets(Map<String, Long> positions) {
         return positions.keySet().stream()
-                .filter(name -> !name.equals(TopicIdentity.POSITION_NAME))
+                .filter(name -> name.matches("\\d+"))
                 .map(Integer::parseInt)
                 .sorted()
                 .map(partition -> partition + ":" + positions.get(partition.toString()))

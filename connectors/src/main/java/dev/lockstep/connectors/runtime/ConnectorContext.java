@@ -2,9 +2,14 @@ package dev.lockstep.connectors.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogRelation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,22 +20,39 @@ public final class ConnectorContext {
         STARTING,
         SNAPSHOTTING,
         RUNNING,
+        LAGGING,
         RETRYING,
         FAILED
     }
 
+    /** {@code currentAsOf} is a timestamp before which all changes have been copied, or 0. */
     public record Status(
             State state,
             @Nullable String position,
-            @Nullable String lastError) {
-        public static final Status INITIAL = new Status(State.STARTING, null, null);
+            @Nullable String lastError,
+            long currentAsOf) {
+        /** Returns the lag at timestamp, or null before the first snapshot. */
+        public @Nullable Long getLagMillis(long timestamp) {
+            return currentAsOf == 0 ? null : Long.valueOf(Math.max(0, timestamp - currentAsOf));
+        }
+
+        /** Derives {@code lagging} from the lag, since a connector that is blocked cannot report it. */
+        public String getStateName(long timestamp) {
+            boolean isLagging =
+                    state == State.RUNNING && currentAsOf > 0 && timestamp - currentAsOf > MAX_RUNNING_LAG_MILLIS;
+            return Ascii.toLowerCase((isLagging ? State.LAGGING : state).name());
+        }
     }
+
+    private static final long MAX_RUNNING_LAG_MILLIS = 5000;
 
     private final GatewayAccess cluster;
     private final CatalogConnector definition;
-    private volatile Status status = Status.INITIAL;
+    private volatile Status status;
+    private volatile String lastPassword = "";
 
-    public ConnectorContext(GatewayAccess cluster, CatalogConnector definition) {
+    public ConnectorContext(GatewayAccess cluster, CatalogConnector definition, Status initialStatus) {
+        this.status = initialStatus;
         this.cluster = cluster;
         this.definition = definition;
     }
@@ -43,9 +65,26 @@ public final class ConnectorContext {
         return definition;
     }
 
-    /** Returns an option that the binder has validated or given a default. */
+    /** Returns an option that the binder has validated or given a default. {@code password} is decrypted or read from its file. */
     public String getOption(String name) {
+        if (name.equals(CatalogConnector.PASSWORD)) {
+            lastPassword = loadPassword();
+            return lastPassword;
+        }
         return requireNonNull(definition.options().get(name), name);
+    }
+
+    private String loadPassword() {
+        String encrypted = definition.options().get(CatalogConnector.ENCRYPTED_PASSWORD);
+        if (encrypted != null) {
+            return cluster.gateway().getSecretCipher().decryptPassword(encrypted);
+        }
+        String file = definition.options().getOrDefault(CatalogConnector.PASSWORD_FILE, "");
+        try {
+            return file.isEmpty() ? "" : CharMatcher.anyOf("\uFEFF\r\n").trimFrom(Files.readString(Path.of(file)));
+        } catch (IOException failure) {
+            throw ConnectorException.createPermanent("cannot read password_file=%s: %s", file, failure);
+        }
     }
 
     /** Returns the tables of a source, or the views of a sink. */
@@ -64,12 +103,17 @@ public final class ConnectorContext {
     }
 
     public void reportSnapshotStart() {
-        status = new Status(State.SNAPSHOTTING, null, status.lastError());
+        status = new Status(State.SNAPSHOTTING, null, status.lastError(), status.currentAsOf());
     }
 
     /** Reports a position through which everything is durable. */
     public void reportPosition(String position) {
-        status = new Status(State.RUNNING, position, status.lastError());
+        status = new Status(State.RUNNING, position, status.lastError(), status.currentAsOf());
+    }
+
+    /** Reports a timestamp before which all changes have been copied. A source's writer does this for it. */
+    public void reportCurrentAsOf(long timestamp) {
+        status = new Status(status.state(), status.position(), status.lastError(), timestamp);
     }
 
     /** Reports an error that stops progress until an operator corrects it, but does not end the attempt. */
@@ -78,12 +122,12 @@ public final class ConnectorContext {
     }
 
     void reportError(State state, String message) {
-        status = new Status(state, status.position(), redactSecrets(message));
+        status = new Status(state, status.position(), redactSecrets(message), status.currentAsOf());
     }
 
     /** Removes the password, and the characters that a text column cannot hold. */
     public String redactSecrets(String message) {
-        String password = definition.options().getOrDefault("password", "");
+        String password = lastPassword;
         return (password.isEmpty() ? message : message.replace(password, "***")).replaceAll("[\\p{Cc}\\p{Cs}]", " ");
     }
 

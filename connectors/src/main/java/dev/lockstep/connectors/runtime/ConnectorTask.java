@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import dev.lockstep.connectors.runtime.ConnectorContext.State;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class ConnectorTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectorTask.class);
     private static final Duration TRANSIENT_RETRY_DELAY = Duration.ofMillis(500);
-    private static final Duration MIN_PERMANENT_RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration MIN_PERMANENT_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration MAX_PERMANENT_RETRY_DELAY = Duration.ofMinutes(5);
 
     /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
@@ -28,7 +29,7 @@ public final class ConnectorTask {
     private final Thread thread;
     private volatile boolean isStopped;
 
-    /** Grows while an error repeats, since each attempt may be a whole snapshot. */
+    /** Grows while snapshots fail, since each attempt may then copy whole tables. */
     private Duration permanentRetryDelay = MIN_PERMANENT_RETRY_DELAY;
 
     private ConnectorTask(ConnectorContext context, Connector connector) {
@@ -44,6 +45,10 @@ public final class ConnectorTask {
         ConnectorTask task = new ConnectorTask(context, connector);
         task.thread.start();
         return task;
+    }
+
+    public CatalogConnector getDefinition() {
+        return context.getDefinition();
     }
 
     public ConnectorContext.Status getStatus() {
@@ -84,14 +89,16 @@ public final class ConnectorTask {
     /** Returns the delay before the next attempt. */
     private Duration recordFailure(Exception failure) {
         boolean isTransient = isTransient(failure);
-        String previousError = getStatus().lastError();
+        ConnectorContext.Status previous = getStatus();
         context.reportError(isTransient ? State.RETRYING : State.FAILED, describeFailure(failure));
-        if (Objects.equals(previousError, getStatus().lastError())) {
-            permanentRetryDelay = Comparators.min(permanentRetryDelay.multipliedBy(2), MAX_PERMANENT_RETRY_DELAY);
-        } else {
+        if (!Objects.equals(previous.lastError(), getStatus().lastError())) {
             LOGGER.warn(
                     "{} has failed: {}", context.getDefinition(), getStatus().lastError());
+        }
+        if (previous.state() != State.SNAPSHOTTING) {
             permanentRetryDelay = MIN_PERMANENT_RETRY_DELAY;
+        } else if (!isTransient) {
+            permanentRetryDelay = Comparators.min(permanentRetryDelay.multipliedBy(2), MAX_PERMANENT_RETRY_DELAY);
         }
         return isTransient ? TRANSIENT_RETRY_DELAY : permanentRetryDelay;
     }

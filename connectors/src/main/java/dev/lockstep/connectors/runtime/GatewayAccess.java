@@ -62,11 +62,16 @@ public record GatewayAccess(Environment environment, Gateway gateway, Coordinato
         return new ChangeDraft(table.getDefinition(gateway.getCachedCatalog()), builder);
     }
 
-    /** Runs a strictly serializable query, passes each row as text, and returns the timestamp of the read. */
-    public long readRows(String query, Consumer<@Nullable String[]> handler) {
+    /** Returns a superuser's session with a statement timeout. */
+    public SqlSession openSession() {
         SqlSession session = new SqlSession(gateway, getSuperuserName());
         session.executeScript("SET statement_timeout = '%ds'".formatted(TIMEOUT_SECONDS), _ -> {});
-        return session.executeQueries(List.of(query), ReadOptions.STRICT, rows -> {
+        return session;
+    }
+
+    /** Runs a strictly serializable query, passes each row as text, and returns the timestamp of the read. */
+    public long readRows(String query, Consumer<@Nullable String[]> handler) {
+        return openSession().executeQueries(List.of(query), ReadOptions.STRICT, rows -> {
             for (Batch batch; (batch = rows.cursor().fetchBatch()) != null; ) {
                 for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
                     handler.accept(formatRow(rows, batch.copyRow(rowIndex)));

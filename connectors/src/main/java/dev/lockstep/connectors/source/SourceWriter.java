@@ -6,24 +6,22 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
-import dev.lockstep.change.SegmentSummary;
-import dev.lockstep.change.SegmentValidator;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.connectors.runtime.GatewayAccess;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
-import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ValidSegment;
-import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.gateway.read.SourceFreshness;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntFunction;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,38 +30,46 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a transaction is applied only directly after the one whose position it follows. The sequencers apply
  * each sequence number once; a random attempt id makes the transactions of two attempts differ, so that the loser
- * gets a conflict; and one segment is in flight at a time, since the segment after a conflict could fit the sequence.
- * After any failure the writer must be closed. One thread owns it.
+ * gets a conflict; and one segment is in flight at a time. After any failure the writer must be closed. One thread
+ * owns it.
  */
 public final class SourceWriter implements AutoCloseable {
+    /** The position of a transaction that does not move the source in its upstream. */
+    private static final String PART_NAME = "part";
+
+    private static final Duration PUBLICATION_POLL_INTERVAL = Duration.ofMillis(1);
+
     private final GatewayAccess cluster;
     private final int sourceId;
-    private final Runnable activityCheck;
+    private final @Nullable ConnectorContext context;
+    private final List<TableDefinition> tables = new ArrayList<>();
     private final long attemptId = ThreadLocalRandom.current().nextLong();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
-    private final SegmentValidator validator = SegmentValidator.forBoundStatements();
     private final Acknowledgments acknowledgments = new Acknowledgments();
     private final Map<String, Long> positions = new HashMap<>();
+
+    /** The open transaction's positions, with null for a removed one. */
+    private final Map<String, @Nullable Long> openPositions = new HashMap<>();
+
     private final ChangeDraft positionDraft;
     private final IngestStream stream;
+    private Runnable sendCheck = () -> {};
     private Map<String, Long> sentPositions;
     private Map<String, Long> savedPositions;
     private long lastSequence;
-    private boolean hasOpenChunks;
+    private long chunkChangeCount;
+    private long chunkSizeBytes;
 
     /** Reads the saved positions. */
     public static SourceWriter open(ConnectorContext context) {
-        GatewayAccess cluster = context.getCluster();
-        return new SourceWriter(
-                cluster,
-                context.getDefinition().id(),
-                () -> context.checkActive(cluster.gateway().getCachedCatalog()));
+        return new SourceWriter(context.getCluster(), context.getDefinition().id(), context);
     }
 
-    private SourceWriter(GatewayAccess cluster, int sourceId, Runnable activityCheck) {
+    /** A null context stands for a dropped source. */
+    private SourceWriter(GatewayAccess cluster, int sourceId, @Nullable ConnectorContext context) {
         this.cluster = cluster;
         this.sourceId = sourceId;
-        this.activityCheck = activityCheck;
+        this.context = context;
         cluster.readRows(
                 "SELECT name, value, sequence FROM %s WHERE source_id = %d"
                         .formatted(ConnectorTable.POSITIONS.getTableName(), sourceId),
@@ -74,6 +80,9 @@ public final class SourceWriter implements AutoCloseable {
         savedPositions = Map.copyOf(positions);
         sentPositions = savedPositions;
         positionDraft = cluster.createDraft(ConnectorTable.POSITIONS, builder);
+        if (context != null) {
+            context.getRelations(CatalogTable.class).forEach(table -> tables.add(table.definition()));
+        }
         stream = cluster.gateway()
                 .getIngest()
                 .openProducer(GatewayAccess.getClusterName(sourceId), lastSequence + 1, acknowledgments);
@@ -81,23 +90,30 @@ public final class SourceWriter implements AutoCloseable {
 
     /** Deletes a dropped source's positions with its next sequence number, which no attempt can use afterwards. */
     public static void fenceSource(GatewayAccess cluster, int sourceId) {
-        try (SourceWriter writer = new SourceWriter(cluster, sourceId, () -> {})) {
+        try (SourceWriter writer = new SourceWriter(cluster, sourceId, null)) {
             String producerId = GatewayAccess.getClusterName(sourceId);
             boolean isFenced = writer.positions.isEmpty()
                     && awaitResult(cluster.gateway().getIngest().getLastSequence(producerId)) > 0;
             if (!isFenced) {
-                writer.positions
-                        .keySet()
-                        .forEach(name -> Drafts.deleteRow(writer.positionDraft, (long) sourceId, name));
+                writer.positions.keySet().forEach(writer::removePosition);
+                SourceState.releaseTables(cluster, sourceId, writer.builder);
                 writer.builder.commitTransaction();
                 writer.saveCommitted();
             }
         }
     }
 
-    /** Returns the builder of the open transaction. {@link #sendIfFull} must follow each change. */
+    /**
+     * Returns the builder of the open transaction. The caller checks the values, as {@link ChangeDraft} does, and calls
+     * {@link #sendIfFull} after each change.
+     */
     public ChangeSegmentBuilder getBuilder() {
         return builder;
+    }
+
+    /** Sets what runs before committed transactions are sent, and prevents that by throwing. */
+    public void setSendCheck(Runnable check) {
+        sendCheck = check;
     }
 
     /** Returns a position as of the last committed transaction, which may not be saved yet. */
@@ -105,9 +121,12 @@ public final class SourceWriter implements AutoCloseable {
         return positions.get(name);
     }
 
-    /** Returns positions that are known to be saved. */
+    /** Returns positions that are known to be saved, including those that this package keeps for itself. */
     public Map<String, Long> getSavedPositions() {
-        return acknowledgments.isComplete() ? sentPositions : savedPositions;
+        if (acknowledgments.isComplete()) {
+            confirmSentPositions();
+        }
+        return savedPositions;
     }
 
     /** Returns the sequence number of the open transaction. */
@@ -118,25 +137,74 @@ public final class SourceWriter implements AutoCloseable {
     /** Adds a value to the open transaction, which must be committed before anything more is sent. */
     public void putPosition(String name, long value) {
         Drafts.insertRow(positionDraft, (long) sourceId, name, value, getSequence(), attemptId);
+        openPositions.put(name, value);
+    }
+
+    /** Deletes a value in the open transaction. */
+    public void removePosition(String name) {
+        Drafts.deleteRow(positionDraft, (long) sourceId, name);
+        openPositions.put(name, null);
     }
 
     /** Closes the open transaction, which takes the source to a position. */
     public void commitTransaction(String positionName, long position) {
         putPosition(positionName, position);
-        positions.put(positionName, position);
+        openPositions.forEach((name, value) -> positions.compute(name, (_, _) -> value));
+        openPositions.clear();
         builder.commitTransaction();
         lastSequence++;
-        if (hasOpenChunks || builder.isFull()) {
+        if (chunkSizeBytes > 0 || builder.isFull()) {
             sendCommitted();
         }
     }
 
+    /**
+     * Commits the claim that the transactions so far include all that the upstream had committed when timestamp was
+     * published. The source's lag and the freshness bounds of reads rest on it.
+     */
+    public void commitCurrentAsOf(long timestamp) {
+        if (timestamp > positions.getOrDefault(SourceFreshness.POSITION_NAME, 0L)) {
+            commitTransaction(SourceFreshness.POSITION_NAME, timestamp);
+        }
+    }
+
+    /**
+     * Commits and sends one part of a bulk change, once the previous part is published. No timestamp therefore has more
+     * than one part, however slow the workers are.
+     */
+    public void commitPart() {
+        long previousTimestamp = acknowledgments.awaitCompletion();
+        while (cluster.gateway().getPublishedTimestamp() < previousTimestamp) {
+            checkActive();
+            LockSupport.parkNanos(PUBLICATION_POLL_INTERVAL.toNanos());
+        }
+        commitTransaction(PART_NAME, getSequence());
+        sendCommitted();
+    }
+
+    /** Returns whether the chunks of the open transaction have reached changeCount changes or sizeBytes. */
+    public boolean hasReachedSize(long changeCount, long sizeBytes) {
+        return chunkChangeCount >= changeCount || chunkSizeBytes >= sizeBytes;
+    }
+
     public void rollBackTransaction() {
         builder.rollBackTransaction();
-        if (hasOpenChunks) {
+        openPositions.clear();
+        if (chunkSizeBytes > 0) {
             stream.discardChunks();
-            hasOpenChunks = false;
+            chunkChangeCount = 0;
+            chunkSizeBytes = 0;
         }
+    }
+
+    /** Discards the open transaction and the committed ones that are not sent yet, and removes the send check. */
+    public void discardUnsent() {
+        rollBackTransaction();
+        lastSequence -= builder.getTransactionCount();
+        builder.buildSegment();
+        positions.clear();
+        positions.putAll(sentPositions);
+        sendCheck = () -> {};
     }
 
     public void sendIfFull() {
@@ -146,16 +214,23 @@ public final class SourceWriter implements AutoCloseable {
         if (builder.getTransactionCount() > 0) {
             sendCommitted();
         } else {
-            hasOpenChunks = true;
-            awaitResult(stream.appendChunk(validateSegment(builder.buildChunk())));
+            chunkChangeCount += builder.getChangeCount();
+            ValidSegment chunk = createSegment(1, builder.buildChunk());
+            chunkSizeBytes += chunk.bytes().length;
+            awaitResult(stream.appendChunk(chunk));
             acknowledgments.checkFailure();
         }
     }
 
+    /** Returns whether no segment is in flight. */
+    public boolean isIdle() {
+        acknowledgments.checkFailure();
+        return acknowledgments.isComplete();
+    }
+
     /** Sends the committed transactions unless that would wait for earlier ones. */
     public void sendIfIdle() {
-        acknowledgments.checkFailure();
-        if (acknowledgments.isComplete()) {
+        if (isIdle()) {
             sendCommitted();
         }
     }
@@ -164,6 +239,7 @@ public final class SourceWriter implements AutoCloseable {
     public void saveCommitted() {
         sendCommitted();
         acknowledgments.awaitCompletion();
+        confirmSentPositions();
     }
 
     @Override
@@ -175,63 +251,32 @@ public final class SourceWriter implements AutoCloseable {
         if (builder.getTransactionCount() == 0) {
             return;
         }
-        ValidSegment segment = validateSegment(builder.buildSegment());
+        sendCheck.run();
+        ValidSegment segment = createSegment(builder.getTransactionCount(), builder.buildSegment());
         acknowledgments.awaitCompletion();
-        savedPositions = sentPositions;
+        confirmSentPositions();
         sentPositions = Map.copyOf(positions);
-        hasOpenChunks = false;
+        chunkChangeCount = 0;
+        chunkSizeBytes = 0;
         acknowledgments.expectTransactions(segment.transactionCount());
         stream.appendSegment(segment);
     }
 
-    private ValidSegment validateSegment(ChangeSegment segment) {
-        activityCheck.run();
-        Catalog catalog = cluster.gateway().getCachedCatalog();
-        IntFunction<TableDefinition> tables = id -> catalog.getTable(id).definition();
-        SegmentSummary summary = validator.validate(segment, tables);
-        return new ValidSegment(
-                segment.getBytes(),
-                summary.transactionCount(),
-                summary.tableIds().stream().map(tables::apply).toList());
+    private void confirmSentPositions() {
+        savedPositions = sentPositions;
+        if (context != null) {
+            context.reportCurrentAsOf(savedPositions.getOrDefault(SourceFreshness.POSITION_NAME, 0L));
+        }
     }
 
-    /** Counts down the transactions of the segment in flight. */
-    private static final class Acknowledgments implements CommitListener {
-        private volatile CompletableFuture<Boolean> completion = CompletableFuture.completedFuture(true);
-        private int remainingCount;
+    private ValidSegment createSegment(int transactionCount, ChangeSegment segment) {
+        checkActive();
+        return new ValidSegment(segment.getBytes(), transactionCount, tables);
+    }
 
-        synchronized void expectTransactions(int transactionCount) {
-            checkFailure();
-            remainingCount = transactionCount;
-            completion = new CompletableFuture<>();
-        }
-
-        boolean isComplete() {
-            return completion.state() == Future.State.SUCCESS;
-        }
-
-        void awaitCompletion() {
-            awaitResult(completion);
-        }
-
-        void checkFailure() {
-            if (completion.isCompletedExceptionally()) {
-                awaitCompletion();
-            }
-        }
-
-        @Override
-        public synchronized void handleCommit(int transactionCount, long timestamp, int firstIndex) {
-            remainingCount -= transactionCount;
-            if (remainingCount == 0) {
-                completion.complete(true);
-            }
-        }
-
-        @Override
-        public synchronized void handleFailure(LockstepException failure) {
-            completion.completeExceptionally(failure);
-            completion = CompletableFuture.failedFuture(failure);
+    private void checkActive() {
+        if (context != null) {
+            context.checkActive(cluster.gateway().getCachedCatalog());
         }
     }
 }

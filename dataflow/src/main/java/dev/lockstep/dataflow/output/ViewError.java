@@ -14,8 +14,10 @@ import java.util.TreeMap;
  * after a change of the shard count. A view is in error if {@link #combine} over all shards leaves an entry for it.
  */
 public record ViewError(int viewId, ErrorCode code, long rowCount) {
-    private static final Comparator<ViewError> ORDER =
-            Comparator.comparingInt(ViewError::viewId).thenComparing(ViewError::code);
+    private static final Comparator<ViewError> ORDER = Comparator.comparingInt(ViewError::viewId)
+            // The other errors of a view over a partly loaded table mean nothing.
+            .thenComparing(error -> error.code() != ErrorCode.SOURCE_UNAVAILABLE)
+            .thenComparing(ViewError::code);
 
     /** Sums the counts of each view and code, drops zeros and sorts the rest. Associative, so relays may apply it. */
     public static List<ViewError> combine(Collection<ViewError> errors) {
@@ -28,6 +30,9 @@ public record ViewError(int viewId, ErrorCode code, long rowCount) {
 
     /** Returns the text that clients see. */
     public String getMessage() {
+        if (code == ErrorCode.SOURCE_UNAVAILABLE) {
+            return "its source has not completed a snapshot, or has missed changes; see lockstep.connectors and lockstep.unavailable_tables";
+        }
         return code == ErrorCode.LIMIT_EXCEEDED
                 ? "the view exceeded a limit on its state or output size; drop it to free its state"
                 : code.getDescription();

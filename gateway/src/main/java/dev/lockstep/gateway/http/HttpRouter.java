@@ -7,6 +7,8 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.status.ConnectorMonitor;
+import dev.lockstep.gateway.status.ConnectorStatus;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -103,7 +105,18 @@ final class HttpRouter {
             if (!gateway.isServing()) {
                 throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
             }
-            exchange.sendJson(Map.of("status", "ok"));
+            ConnectorMonitor connectors = gateway.getStatusReporter().getConnectors();
+            // A connector's failure concerns every gateway, so a load balancer must not act on it.
+            exchange.sendJson(
+                    connectors.getStatuses().isEmpty()
+                            ? Map.of("status", "ok")
+                            : Map.of(
+                                    "status",
+                                    connectors.getStatuses().stream().allMatch(ConnectorStatus::isRunning)
+                                            ? "ok"
+                                            : "degraded",
+                                    "connectors",
+                                    connectors.describeConnectors(false)));
         } else if (!ConsoleFiles.serveFile(exchange, path)) {
             exchange.sendFailure(
                     HttpResponseStatus.NOT_FOUND,

@@ -9,8 +9,10 @@ import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import java.util.List;
@@ -45,7 +47,18 @@ record StatusEndpoint(Gateway gateway) {
                     .removeNulls();
         }
         addViews(status.putArray("views"), principal, statistics.join());
+        status.set(
+                "connectors",
+                gateway.getStatusReporter().getConnectors().describeConnectors(canReadConnectors(principal)));
         exchange.sendJson(status);
+    }
+
+    private boolean canReadConnectors(Principal principal) {
+        Catalog catalog = gateway.getCachedCatalog();
+        CatalogRelation table = catalog.findRelation(ConnectorTable.STATUS.getTableName());
+        return table != null
+                && Authenticator.requireUser(catalog, principal.userName())
+                        .hasGrant(new Grant(Privilege.READ, table.id()));
     }
 
     private void addViews(ArrayNode views, Principal principal, List<ShardStatistics> shards) {

@@ -3,14 +3,16 @@ package dev.lockstep.gateway.read;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.transport.Environment;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A scan on the workers. The first fetch also checks that a view is active and not in error at the timestamp. */
+/** A scan on the workers. The first fetch also checks that the relation is active, not in error and fresh enough. */
 public final class ClusterScan implements RowScan {
     private final Environment environment;
     private final ScanRouter router;
@@ -53,12 +55,31 @@ public final class ClusterScan implements RowScan {
     private CompletableFuture<Result> startScan() {
         scan = router.openScan(snapshot, request);
         CompletableFuture<Result> result = scan.fetchPages();
-        return checkView().thenCompose(_ -> result);
+        CompletableFuture<Void> freshness = router.getSourceFreshness().checkSources(snapshot, request.relationId());
+        return checkView().thenCompose(_ -> freshness).thenCompose(_ -> result);
+    }
+
+    /** Only a source makes a table unavailable, and never a system table. */
+    private CompletableFuture<Void> checkTable(CatalogRelation table) {
+        if (!ConnectorTable.hasAllTables(snapshot.catalog()) || table.name().contains(".")) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return viewStates
+                .getViewState(snapshot.catalog(), table.id(), request.timestamp())
+                .thenAccept(state -> {
+                    if (state.error() != null) {
+                        throw LockstepException.format(
+                                state.error().code(),
+                                "table \"%s\" is unavailable: %s",
+                                table.name(),
+                                state.error().getMessage());
+                    }
+                });
     }
 
     private CompletableFuture<Void> checkView() {
         if (!(snapshot.catalog().getRelation(request.relationId()) instanceof CatalogView view)) {
-            return CompletableFuture.completedFuture(null);
+            return checkTable(snapshot.catalog().getRelation(request.relationId()));
         }
         return viewStates
                 .getViewState(snapshot.catalog(), view.id(), request.timestamp())

@@ -23,6 +23,7 @@ public final class ScanRouter {
     private final WorkerClient workers;
     private final Timeline timeline;
     private final AsOfScans asOfScans;
+    private final SourceFreshness sourceFreshness = new SourceFreshness(this);
     private long planVersion;
     private @Nullable PhysicalPlan plan;
 
@@ -32,7 +33,11 @@ public final class ScanRouter {
         this.asOfScans = new AsOfScans(workers, timeline, this);
     }
 
-    RowScan openScan(Snapshot snapshot, ReadRequest request) {
+    SourceFreshness getSourceFreshness() {
+        return sourceFreshness;
+    }
+
+    public RowScan openScan(Snapshot snapshot, ReadRequest request) {
         return snapshot.isAsOf() ? asOfScans.openScan(snapshot, request) : openLiveScan(snapshot, request);
     }
 

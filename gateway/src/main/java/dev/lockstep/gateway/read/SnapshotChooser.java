@@ -30,6 +30,7 @@ public final class SnapshotChooser {
     private final Environment environment;
     private final CatalogCache catalogs;
     private final Timeline timeline;
+    private final TimestampAges ages = new TimestampAges();
     private volatile @Nullable Long freshAsOfMillis;
     private boolean isProbing;
     private long lastStrictTimestamp;
@@ -127,7 +128,11 @@ public final class SnapshotChooser {
                         stalenessMillis,
                         maxStalenessMillis);
             }
-            return new Snapshot(timestamp, catalogs.getCatalog());
+            return new Snapshot(
+                    timestamp,
+                    catalogs.getCatalog(),
+                    false,
+                    ages.getMinTimestamp(environment.getClock().getMonotonicMillis(), maxStalenessMillis));
         });
     }
 
@@ -154,6 +159,7 @@ public final class SnapshotChooser {
                 catalogs.acquireStrictSnapshot(),
                 strict -> {
                     isProbing = false;
+                    ages.addProbe(sentMillis, strict.timestamp());
                     timeline.awaitTimestamp(strict.timestamp()).thenRun(() -> recordFreshness(sentMillis));
                 },
                 _ -> isProbing = false);

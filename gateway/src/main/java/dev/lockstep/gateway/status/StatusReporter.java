@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures this gateway's throughput and latency, and gathers the cluster's status for the console. */
 public final class StatusReporter {
+    /** The node attribute with the JSON array of all connectors. */
+    public static final String CONNECTORS_ATTRIBUTE = "connectors";
+
     private static final String RATE_ATTRIBUTE = "transactions_per_second";
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -53,6 +56,7 @@ public final class StatusReporter {
     private final WorkerClient workers;
     private final Timeline timeline;
     private final IngestService ingest;
+    private final ConnectorMonitor connectors;
     private final Timer publicationTimer;
     private final LongArrayList latenciesMillis = new LongArrayList();
     private long publicationP99Millis;
@@ -71,6 +75,7 @@ public final class StatusReporter {
         this.workers = workers;
         this.timeline = timeline;
         this.ingest = ingest;
+        this.connectors = new ConnectorMonitor(environment);
         MeterRegistry metrics = environment.getMetrics();
         publicationTimer = metrics.timer("lockstep.gateway.publication.latency");
         metrics.gauge("lockstep.gateway.published.timestamp", timeline, Timeline::getPublishedTimestamp);
@@ -78,6 +83,10 @@ public final class StatusReporter {
         sampledMillis = environment.getClock().getMonotonicMillis();
         sequencer.setAttributes(this::getAttributes);
         environment.getScheduler().scheduleRepeating(SAMPLE_INTERVAL, this::takeSample);
+    }
+
+    public ConnectorMonitor getConnectors() {
+        return connectors;
     }
 
     public void recordPublication(long timestamp) {
@@ -137,7 +146,14 @@ public final class StatusReporter {
     }
 
     private Map<String, String> getAttributes() {
-        return Map.of(RATE_ATTRIBUTE, Long.toString(transactionsPerSecond));
+        String rate = Long.toString(transactionsPerSecond);
+        return connectors.getStatuses().isEmpty()
+                ? Map.of(RATE_ATTRIBUTE, rate)
+                : Map.of(
+                        RATE_ATTRIBUTE,
+                        rate,
+                        CONNECTORS_ATTRIBUTE,
+                        connectors.describeConnectors(false).toString());
     }
 
     private void takeSample() {

@@ -3,8 +3,12 @@ package dev.lockstep.plan.catalog;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -22,10 +26,67 @@ public record CatalogConnector(
         String system,
         List<Integer> relationIds,
         Map<String, String> options) {
+    /** The plaintext password, which {@link SecretCipher} replaces before the catalog is committed. */
+    public static final String PASSWORD = "password";
+
+    public static final String ENCRYPTED_PASSWORD = "encrypted_password";
+    public static final String PASSWORD_FILE = "password_file";
+
+    /** A random value that distinguishes the connector in the external system. */
+    public static final String INSTANCE_ID = "instance_id";
+
+    /** What an ALTER asks of a connector. Each ALTER gets the next revision number, and is also a {@code RETRY}. */
+    public enum Request {
+        RETRY,
+        RESNAPSHOT,
+        ACCEPT_GAP;
+
+        /** Returns the option that holds the revision of the last such request. */
+        public String getOptionName() {
+            return name().toLowerCase(Locale.ROOT) + "_revision";
+        }
+    }
+
     /** The ordinal is stored. */
     public enum Direction {
         SOURCE,
         SINK
+    }
+
+    /** Returns the connector that is the only permitted writer of a table, if any. */
+    public static Optional<CatalogConnector> findMirror(Catalog catalog, int tableId) {
+        for (CatalogConnector connector : catalog.getConnectors()) {
+            if (connector.isMirror() && connector.relationIds.contains(tableId)) {
+                return Optional.of(connector);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns table, or throws WRONG_OBJECT_TYPE if it mirrors an upstream table. */
+    public static CatalogTable requireUnmirrored(Catalog catalog, CatalogTable table) {
+        findMirror(catalog, table.id()).ifPresent(source -> {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE,
+                    "table \"%s\" is read-only, because source \"%s\" mirrors it",
+                    table.name(),
+                    source.name);
+        });
+        return table;
+    }
+
+    /** Returns whether this is a source that keeps its tables equal to upstream tables, starting with a snapshot. */
+    public boolean isMirror() {
+        return direction == Direction.SOURCE && system.equals("postgres");
+    }
+
+    /** Returns the revision of the last ALTER that made request, or 0. */
+    public long getRevision(Request request) {
+        return Long.parseLong(options.getOrDefault(request.getOptionName(), "0"));
+    }
+
+    public CatalogConnector withOptions(Map<String, String> newOptions) {
+        return new CatalogConnector(id, name, direction, system, relationIds, Map.copyOf(newOptions));
     }
 
     @Override

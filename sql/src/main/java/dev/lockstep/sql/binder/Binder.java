@@ -8,6 +8,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
@@ -88,7 +89,7 @@ public final class Binder {
     }
 
     /** Binds the row filter of a feed: a predicate over the view's columns, without subqueries and {@code now()}. */
-    public static Expression bindRowFilter(CatalogView view, String predicateText) {
+    public static Expression bindRowFilter(CatalogRelation view, String predicateText) {
         RowExpressionBinder binder = new RowExpressionBinder(
                 new BindingContext(Catalog.EMPTY, List.of()), view.columns(), List.of(view.name()));
         Expression predicate = binder.bindPredicate(SqlParser.parseExpression(predicateText));

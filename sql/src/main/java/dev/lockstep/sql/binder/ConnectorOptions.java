@@ -1,9 +1,19 @@
 package dev.lockstep.sql.binder;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogConnector.Direction;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the options of a source or sink and fills in the defaults. An error never quotes a value. */
@@ -13,6 +23,15 @@ final class ConnectorOptions {
     private static final int DEFAULT_POSTGRES_PORT = 5432;
     private static final int MAX_PORT = 65_535;
 
+    /** Stored with the options, but not settable. */
+    private static final ImmutableSet<String> INTERNAL_NAMES = Stream.concat(
+                    Stream.of(CatalogConnector.INSTANCE_ID, CatalogConnector.ENCRYPTED_PASSWORD),
+                    Arrays.stream(CatalogConnector.Request.values()).map(CatalogConnector.Request::getOptionName))
+            .collect(ImmutableSet.toImmutableSet());
+
+    private static final ImmutableSet<String> PASSWORD_NAMES = ImmutableSet.of(
+            CatalogConnector.PASSWORD, CatalogConnector.ENCRYPTED_PASSWORD, CatalogConnector.PASSWORD_FILE);
+
     private final Options options;
     private final Map<String, String> values = new HashMap<>();
 
@@ -20,17 +39,45 @@ final class ConnectorOptions {
         options = new Options(given);
     }
 
-    /** The result includes {@code instance_id}, which distinguishes the connector in the external system. */
+    /** Returns the options of a new connector. */
     static Map<String, String> bindOptions(Direction direction, String system, Map<String, String> given) {
+        String instanceId = UUID.randomUUID().toString().replace("-", "");
+        return bindOptions(direction, system, given, Map.of(CatalogConnector.INSTANCE_ID, instanceId));
+    }
+
+    private static Map<String, String> bindOptions(
+            Direction direction, String system, Map<String, String> given, Map<String, String> internal) {
         ConnectorOptions binder = new ConnectorOptions(given);
+        binder.values.putAll(internal);
         if (system.equals("kafka")) {
             binder.bindKafkaOptions();
         } else {
             binder.bindPostgresOptions(direction);
         }
         binder.options.checkAllTaken();
-        binder.values.put("instance_id", UUID.randomUUID().toString().replace("-", ""));
         return Map.copyOf(binder.values);
+    }
+
+    /** Returns the options after SET (changes) or RESET (resetNames). A password in any form replaces the old one. */
+    static Map<String, String> alterOptions(
+            CatalogConnector connector, Map<String, String> changes, List<String> resetNames) {
+        Map<String, String> kept = new HashMap<>(connector.options());
+        for (String name : resetNames) {
+            if (INTERNAL_NAMES.contains(name) || !(kept.containsKey(name) || PASSWORD_NAMES.contains(name))) {
+                throw Options.createInvalidValue(name, "is not an option of " + connector);
+            }
+        }
+        for (String name : Iterables.concat(resetNames, changes.keySet())) {
+            kept.keySet().removeAll(PASSWORD_NAMES.contains(name) ? PASSWORD_NAMES : Set.of(name));
+        }
+        if (!Ascii.toLowerCase(changes.getOrDefault("security_protocol", "sasl"))
+                .startsWith("sasl")) {
+            kept.keySet().removeAll(Sets.union(PASSWORD_NAMES, Set.of("sasl_mechanism", "user")));
+        }
+        Map<String, String> given = new HashMap<>(Maps.filterKeys(kept, name -> !INTERNAL_NAMES.contains(name)));
+        given.putAll(changes);
+        return bindOptions(
+                connector.direction(), connector.system(), given, Maps.filterKeys(kept, INTERNAL_NAMES::contains));
     }
 
     private void bindPostgresOptions(Direction direction) {
@@ -42,7 +89,7 @@ final class ConnectorOptions {
         values.put("port", Long.toString(port));
         takeText("database", null);
         takeText("user", null);
-        takeText("password", "");
+        takePassword(false);
         takeText("schema", "public");
         takeChoice("sslmode", "prefer", "disable", "require", "verify-ca", "verify-full");
         takeText("sslrootcert", "");
@@ -65,7 +112,20 @@ final class ConnectorOptions {
                 .startsWith("sasl")) {
             takeChoice("sasl_mechanism", "scram-sha-256", "scram-sha-512", "plain");
             takeText("user", null);
-            takeText("password", null);
+            takePassword(true);
+        }
+    }
+
+    private void takePassword(boolean isRequired) {
+        boolean hasPassword = !takeText(CatalogConnector.PASSWORD, "").isEmpty()
+                || values.containsKey(CatalogConnector.ENCRYPTED_PASSWORD);
+        String file = takeText(CatalogConnector.PASSWORD_FILE, "");
+        if (hasPassword && !file.isEmpty()) {
+            throw Options.createInvalidValue(CatalogConnector.PASSWORD_FILE, "cannot be combined with password");
+        } else if (!file.isEmpty() && !file.startsWith("/")) {
+            throw Options.createInvalidValue(CatalogConnector.PASSWORD_FILE, "must be an absolute path");
+        } else if (isRequired && !hasPassword && file.isEmpty()) {
+            throw Options.createInvalidValue(CatalogConnector.PASSWORD, "is required");
         }
     }
 

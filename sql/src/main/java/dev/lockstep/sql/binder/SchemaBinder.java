@@ -4,12 +4,10 @@ import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
-import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
@@ -17,6 +15,7 @@ import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
@@ -95,6 +94,11 @@ final class SchemaBinder {
                         create.ifNotExists(),
                         () -> bindView(create));
             case AlterOptions alter -> alterOptions(alter);
+            case AlterConnector alter -> {
+                access.requireSuperuser();
+                yield createChange(
+                        "ALTER " + alter.change().kind().getKeywords(), ConnectorBinder.alterConnector(catalog, alter));
+            }
             case DropObjects drop -> new DropBinder(catalog, access, drop).bind();
             case CreateConnector create -> createConnector(create);
         };
@@ -187,32 +191,7 @@ final class SchemaBinder {
                     ErrorCode.DUPLICATE_OBJECT,
                     "source or sink \"%s\"".formatted(create.name()));
         }
-        boolean isSource = create.kind() == ObjectKind.SOURCE;
-        if (!create.system().equals("postgres") && !(isSource && create.system().equals("kafka"))) {
-            throw SqlErrors.createUnsupported("%s for the system \"%s\"".formatted(commandTag, create.system()));
-        }
-        List<Integer> relationIds = create.relationNames().stream()
-                .distinct()
-                .map(name -> isSource
-                        ? catalog.getWritableTable(name).id()
-                        : catalog.getMaterializedView(name).id())
-                .toList();
-        CatalogConnector.Direction direction =
-                isSource ? CatalogConnector.Direction.SOURCE : CatalogConnector.Direction.SINK;
-        if (relationIds.isEmpty()) {
-            throw new LockstepException(ErrorCode.SYNTAX_ERROR, "CREATE SOURCE needs INTO and the tables to write");
-        }
-        Catalog extended = ConnectorTable.addMissingTables(catalog);
-        return createChange(
-                commandTag,
-                extended.buildNextVersion()
-                        .putConnector(new CatalogConnector(
-                                extended.getNextId(),
-                                create.name(),
-                                direction,
-                                create.system(),
-                                relationIds,
-                                ConnectorOptions.bindOptions(direction, create.system(), create.options()))));
+        return createChange(commandTag, ConnectorBinder.createConnector(catalog, create));
     }
 
     private static Statement skipExisting(String commandTag, boolean ifNotExists, ErrorCode code, String description) {

@@ -1,11 +1,13 @@
 package dev.lockstep.sql.parser;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
 import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
@@ -60,6 +62,18 @@ final class SchemaParser {
     StatementSyntax parseAlter() {
         ObjectKind kind = parseObjectKind("ALTER");
         String name = tokens.expectRelationName();
+        if (kind != ObjectKind.SOURCE && kind != ObjectKind.SINK) {
+            return parseAlterOptions(kind, name);
+        }
+        for (CatalogConnector.Request request : CatalogConnector.Request.values()) {
+            if (tokens.accept(Ascii.toLowerCase(request.name()).split("_"))) {
+                return new AlterConnector(new AlterOptions(kind, name, Map.of(), List.of()), request);
+            }
+        }
+        return new AlterConnector(parseAlterOptions(kind, name), CatalogConnector.Request.RETRY);
+    }
+
+    private AlterOptions parseAlterOptions(ObjectKind kind, String name) {
         if (tokens.isAt("set", "(") && tokens.accept("set")) {
             return new AlterOptions(kind, name, OptionParser.parseOptions(tokens), List.of());
         } else if (tokens.accept("reset")) {

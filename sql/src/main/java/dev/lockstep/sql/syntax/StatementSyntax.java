@@ -1,5 +1,6 @@
 package dev.lockstep.sql.syntax;
 
+import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
@@ -107,6 +108,9 @@ public sealed interface StatementSyntax {
     /** ALTER ... SET (options) or RESET (resetNames). */
     record AlterOptions(ObjectKind kind, String name, Map<String, String> options, List<String> resetNames)
             implements SchemaChange {}
+
+    /** ALTER SOURCE or ALTER SINK. */
+    record AlterConnector(AlterOptions change, CatalogConnector.Request request) implements SchemaChange {}
 
     record DropObjects(ObjectKind kind, List<String> names, boolean ifExists, boolean cascade)
             implements SchemaChange {}

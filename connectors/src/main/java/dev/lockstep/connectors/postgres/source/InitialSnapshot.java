@@ -5,6 +5,7 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.core.TableDefinition;
 import java.sql.Connection;
@@ -50,6 +51,7 @@ record InitialSnapshot(PostgresDatabase database, Connection connection, SourceW
             copyRows(table, source.isPartitioned());
         }
         connection.setAutoCommit(true);
+        new SourceState(database.context(), writer).revealTables();
         writer.commitTransaction(Positions.LSN, slot.getConsistentPoint().asLong());
         writer.saveCommitted();
     }

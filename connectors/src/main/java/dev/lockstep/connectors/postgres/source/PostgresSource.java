@@ -6,6 +6,7 @@ import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -40,7 +41,8 @@ public final class PostgresSource implements Connector {
             ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
             Publication publication = new Publication(context, connection);
             try (SourceWriter writer = SourceWriter.open(context)) {
-                if (new Positions(writer).isSnapshotRequired()) {
+                if (new SourceState(context, writer).isSnapshotRequired()
+                        || new Positions(writer).isSnapshotRequired()) {
                     new InitialSnapshot(database, connection, writer).copyTables(publication, slots, replication);
                 }
             }

@@ -1,0 +1,154 @@
+package dev.lockstep.connectors.source;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.Drafts;
+import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.CatalogConnector.Request;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.ConnectorTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a source's tables are available, which is saved with its data. Its transitions:
+ *
+ * <pre>
+ * available --hideTables--> snapshot required --revealTables--> available
+ * available --RESNAPSHOT--> snapshot required
+ * any       --saveGap-----> gap --RESNAPSHOT--> snapshot required
+ *                           gap --ACCEPT GAP, revealTables--> available
+ * </pre>
+ */
+public final class SourceState {
+    /** The connector's revision when its tables last became available. */
+    private static final String HANDLED_REVISION = "handled_revision";
+
+    /** The connector's revision when it found the gap. */
+    private static final String GAP_REVISION = "gap_revision";
+
+    /** A row of {@link ConnectorTable#UNAVAILABLE_TABLES}. */
+    private record Entry(long sourceId, long tableId, boolean isPartial, String reason) {}
+
+    private final ConnectorContext context;
+    private final CatalogConnector source;
+    private final SourceWriter writer;
+    private final ChangeDraft draft;
+
+    /** The entries that dropped sources have left for the tables of this mirror. */
+    private final List<Entry> inheritedEntries = new ArrayList<>();
+
+    private @Nullable String hiddenReason;
+    private boolean isPartial;
+
+    /** Reads the state that belongs to writer's positions. Throws a saved gap on which no operator has decided. */
+    public SourceState(ConnectorContext context, SourceWriter writer) {
+        this.context = context;
+        this.source = context.getDefinition();
+        this.writer = writer;
+        draft = context.getCluster().createDraft(ConnectorTable.UNAVAILABLE_TABLES, writer.getBuilder());
+        for (Entry entry : readEntries(context.getCluster())) {
+            if (entry.sourceId() == source.id()) {
+                hiddenReason = entry.reason();
+                isPartial = entry.isPartial();
+            } else if (source.isMirror() && source.relationIds().contains((int) entry.tableId())) {
+                inheritedEntries.add(entry);
+            }
+        }
+        Long gapRevision = writer.getPosition(GAP_REVISION);
+        if (gapRevision != null && source.getRevision(Request.RESNAPSHOT) <= gapRevision && !isGapAccepted()) {
+            throw new ConnectorException(String.valueOf(hiddenReason), false);
+        }
+    }
+
+    /** Makes a dropped source's tables available, unless they hold only a part of a snapshot or transaction. */
+    static void releaseTables(GatewayAccess cluster, int sourceId, ChangeSegmentBuilder builder) {
+        Catalog catalog = cluster.gateway().getCachedCatalog();
+        for (Entry entry : ConnectorTable.hasAllTables(catalog) ? readEntries(cluster) : List.<Entry>of()) {
+            boolean isTableDropped =
+                    entry.tableId() < catalog.getNextId() && catalog.findRelation((int) entry.tableId()) == null;
+            if (isTableDropped || (entry.sourceId() == sourceId && !entry.isPartial())) {
+                Drafts.deleteRow(
+                        cluster.createDraft(ConnectorTable.UNAVAILABLE_TABLES, builder),
+                        entry.sourceId(),
+                        entry.tableId());
+            }
+        }
+    }
+
+    /** Returns whether an operator has requested a snapshot, or one is unfinished. */
+    public boolean isSnapshotRequired() {
+        return !isGapAccepted()
+                && (isHidden()
+                        || source.getRevision(Request.RESNAPSHOT)
+                                > requireNonNullElse(writer.getPosition(HANDLED_REVISION), 0L));
+    }
+
+    /** Returns whether an operator has decided to continue after the saved gap. */
+    public boolean isGapAccepted() {
+        Long gapRevision = writer.getPosition(GAP_REVISION);
+        return gapRevision != null
+                && source.getRevision(Request.ACCEPT_GAP)
+                        > Math.max(gapRevision, source.getRevision(Request.RESNAPSHOT));
+    }
+
+    public boolean isHidden() {
+        return hiddenReason != null;
+    }
+
+    /**
+     * Makes the tables and their views unavailable, from the open transaction on.
+     *
+     * @param isPartialChange whether the tables will hold a part of a snapshot or transaction
+     */
+    public void hideTables(String reason, boolean isPartialChange) {
+        hiddenReason = context.redactSecrets(reason);
+        isPartial |= isPartialChange;
+        writer.removePosition(GAP_REVISION);
+        for (CatalogTable table : context.getRelations(CatalogTable.class)) {
+            Drafts.insertRow(draft, (long) source.id(), (long) table.id(), table.name(), isPartial, hiddenReason);
+        }
+    }
+
+    /** Makes the tables available with the open transaction, which ends a snapshot or an accepted gap. */
+    public void revealTables() {
+        source.relationIds().forEach(tableId -> Drafts.deleteRow(draft, (long) source.id(), (long) tableId));
+        inheritedEntries.forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
+        writer.removePosition(GAP_REVISION);
+        writer.putPosition(HANDLED_REVISION, source.getRevision(Request.RETRY));
+        hiddenReason = null;
+    }
+
+    /**
+     * Saves that the source has missed changes, after the committed transactions, and returns the failure to throw. The
+     * tables are unavailable and every attempt fails in the same way until an operator decides.
+     */
+    public ConnectorException saveGap(String cause) {
+        String message = "%s; to continue, run ALTER SOURCE %s RESNAPSHOT%s"
+                .formatted(cause, SqlText.quoteIdentifier(source.name()), source.isMirror() ? "" : " or ACCEPT GAP");
+        writer.rollBackTransaction();
+        hideTables(message, false);
+        writer.commitTransaction(GAP_REVISION, source.getRevision(Request.RETRY));
+        writer.saveCommitted();
+        return new ConnectorException(message, false);
+    }
+
+    private static List<Entry> readEntries(GatewayAccess cluster) {
+        List<Entry> entries = new ArrayList<>();
+        cluster.readRows(
+                "SELECT source_id, table_id, is_partial, reason FROM "
+                        + ConnectorTable.UNAVAILABLE_TABLES.getTableName(),
+                row -> entries.add(new Entry(
+                        Long.parseLong(row[0]), Long.parseLong(row[1]), "t".equals(row[2]), requireNonNull(row[3]))));
+        return entries;
+    }
+}

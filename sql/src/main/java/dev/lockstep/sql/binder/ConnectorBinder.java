@@ -1,0 +1,87 @@
+package dev.lockstep.sql.binder;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.CatalogConnector.Direction;
+import dev.lockstep.plan.catalog.CatalogConnector.Request;
+import dev.lockstep.plan.catalog.ConnectorTable;
+import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
+import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies CREATE and ALTER of sources and sinks to a catalog. Both also add the missing {@link ConnectorTable}s. */
+final class ConnectorBinder {
+    private ConnectorBinder() {}
+
+    static Catalog.Builder createConnector(Catalog catalog, CreateConnector create) {
+        Direction direction = getDirection(create.kind());
+        boolean isSource = direction == Direction.SOURCE;
+        if (!create.system().equals("postgres") && !(isSource && create.system().equals("kafka"))) {
+            throw SqlErrors.createUnsupported("CREATE %s for the system \"%s\"".formatted(direction, create.system()));
+        }
+        List<Integer> relationIds = create.relationNames().stream()
+                .distinct()
+                .map(name -> isSource
+                        ? catalog.getWritableTable(name).id()
+                        : catalog.getMaterializedView(name).id())
+                .toList();
+        if (relationIds.isEmpty()) {
+            throw new LockstepException(ErrorCode.SYNTAX_ERROR, "CREATE SOURCE needs INTO and the tables to write");
+        }
+        Catalog extended = ConnectorTable.addMissingTables(catalog);
+        CatalogConnector connector = new CatalogConnector(
+                extended.getNextId(),
+                create.name(),
+                direction,
+                create.system(),
+                relationIds,
+                ConnectorOptions.bindOptions(direction, create.system(), create.options()));
+        for (CatalogConnector other : catalog.getConnectors()) {
+            if (connector.isMirror() && !Collections.disjoint(other.relationIds(), relationIds)) {
+                throw LockstepException.format(
+                        ErrorCode.WRONG_OBJECT_TYPE,
+                        "source \"%s\" cannot mirror a table that source \"%s\" writes",
+                        create.name(),
+                        other.name());
+            }
+        }
+        return extended.buildNextVersion().putConnector(connector);
+    }
+
+    static Catalog.Builder alterConnector(Catalog catalog, AlterConnector alter) {
+        AlterOptions change = alter.change();
+        CatalogConnector connector = catalog.findConnector(change.name());
+        if (connector == null || connector.direction() != getDirection(change.kind())) {
+            throw LockstepException.format(
+                    ErrorCode.UNDEFINED_OBJECT,
+                    "%s \"%s\" does not exist",
+                    Ascii.toLowerCase(change.kind().getKeywords()),
+                    change.name());
+        }
+        if (alter.request() == Request.ACCEPT_GAP && !connector.system().equals("kafka")) {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE,
+                    "ACCEPT GAP applies only to Kafka sources; use RESNAPSHOT for \"%s\"",
+                    change.name());
+        }
+        Map<String, String> options =
+                new HashMap<>(ConnectorOptions.alterOptions(connector, change.options(), change.resetNames()));
+        String revision = Long.toString(connector.getRevision(Request.RETRY) + 1);
+        options.put(Request.RETRY.getOptionName(), revision);
+        options.put(alter.request().getOptionName(), revision);
+        return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(connector.withOptions(options));
+    }
+
+    private static Direction getDirection(ObjectKind kind) {
+        return kind == ObjectKind.SOURCE ? Direction.SOURCE : Direction.SINK;
+    }
+}
