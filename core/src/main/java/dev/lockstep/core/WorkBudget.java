@@ -21,6 +21,7 @@ public final class WorkBudget {
     private final Runnable monitor;
     private long remainingUnits = CHECK_INTERVAL_UNITS;
     private long checkedUnits;
+    private long retainedBytes;
 
     public WorkBudget(Runnable monitor) {
         this.monitor = monitor;
@@ -30,6 +31,15 @@ public final class WorkBudget {
     public static void chargeCurrent(long units) {
         if (CURRENT.isBound()) {
             CURRENT.get().charge(units);
+        }
+    }
+
+    /** Like {@link #chargeCurrent}, for memory that stays in use until the computation ends, such as a syntax tree. */
+    public static void chargeRetainedBytes(long sizeBytes) {
+        if (CURRENT.isBound()) {
+            WorkBudget budget = CURRENT.get();
+            budget.retainedBytes += sizeBytes;
+            budget.charge(sizeBytes);
         }
     }
 
@@ -51,6 +61,11 @@ public final class WorkBudget {
     /** Returns the sum of all charges, which does not depend on the machine or the clock. */
     public long getChargedUnits() {
         return checkedUnits + CHECK_INTERVAL_UNITS - remainingUnits;
+    }
+
+    /** Returns the sum of the {@link #chargeRetainedBytes} calls. */
+    public long getRetainedBytes() {
+        return retainedBytes;
     }
 
     /** Runs {@code task} on this thread with this budget as the current one. */

@@ -1,6 +1,7 @@
 package dev.lockstep.expression;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
@@ -86,6 +87,7 @@ public final class Expressions {
         if (children.isEmpty()) {
             return rule.apply(expression);
         }
+        WorkBudget.chargeCurrent(children.size() * WorkBudget.UNITS_PER_ROW);
         Expression[] transformed = new Expression[children.size()];
         for (int index = 0; index < transformed.length; index++) {
             transformed[index] = transform(children.get(index), rule);
@@ -126,6 +128,7 @@ public final class Expressions {
 
     /** Visits every node, each before its operands. */
     public static void forEachNode(Expression expression, Consumer<Expression> visitor) {
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NODE);
         visitor.accept(expression);
         for (Expression child : expression.getChildren()) {
             forEachNode(child, visitor);
@@ -133,6 +136,7 @@ public final class Expressions {
     }
 
     public static boolean containsNode(Expression expression, Predicate<Expression> predicate) {
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NODE);
         return predicate.test(expression)
                 || expression.getChildren().stream().anyMatch(child -> containsNode(child, predicate));
     }

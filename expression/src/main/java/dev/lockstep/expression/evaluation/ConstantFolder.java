@@ -3,6 +3,7 @@ package dev.lockstep.expression.evaluation;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Call;
@@ -58,6 +59,7 @@ public final class ConstantFolder {
     private static Expression evaluateNode(Expression node) {
         ValuePool pool = new ValuePool();
         long word = Evaluator.evaluateConstant(node, pool);
+        WorkBudget.chargeRetainedBytes(Words.isHandle(word) ? 2L * pool.getByteCount(word) : 0);
         return Words.isError(word)
                 ? new Failure(Words.toError(word), node.type())
                 : new Literal(Values.toObject(word, node.type(), pool), node.type());

@@ -4,6 +4,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Call;
@@ -58,7 +59,10 @@ final class EvaluatorFactory {
             return _ -> word;
         }
         byte[] content = pool.getBytes(word);
-        return _ -> pool.intern(content);
+        return _ -> {
+            WorkBudget.chargeCurrent(content.length);
+            return pool.intern(content);
+        };
     }
 
     private Evaluator createInvocation(Invocation invocation) {

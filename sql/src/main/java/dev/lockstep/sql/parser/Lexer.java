@@ -2,6 +2,7 @@ package dev.lockstep.sql.parser;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.parser.Token.Kind;
@@ -17,6 +18,9 @@ final class Lexer {
     private static final String PUNCTUATION_CHARACTERS = "(),;.[]:";
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
+    /** A token, and its share of the syntax tree and of the bound statement. */
+    private static final int BYTES_PER_TOKEN = 128;
+
     private final String text;
     private int position;
 
@@ -29,7 +33,9 @@ final class Lexer {
         Lexer lexer = new Lexer(text);
         List<Token> tokens = new ArrayList<>();
         for (lexer.skipBlanks(); lexer.position < text.length(); lexer.skipBlanks()) {
-            tokens.add(lexer.readToken());
+            Token token = lexer.readToken();
+            WorkBudget.chargeRetainedBytes(BYTES_PER_TOKEN + 2L * token.text().length());
+            tokens.add(token);
         }
         tokens.add(new Token(Kind.END, "", text.length(), text.length()));
         return tokens;

@@ -6,10 +6,12 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
@@ -96,6 +98,8 @@ final class SeriesBinder {
                 isInRange.evaluate(row) == Words.TRUE;
                 row[0] = next.evaluate(row)) {
             rows.add(List.of(new Literal(Values.toObject(row[0], start.type(), pool), start.type())));
+            WorkBudget.chargeRetainedBytes(
+                    2 * ExpressionCosts.estimateSizeBytes(rows.getLast().getFirst()));
             SqlLimits.checkLimit("generate_series length", rows.size(), MAX_SERIES_LENGTH);
         }
         return rows;

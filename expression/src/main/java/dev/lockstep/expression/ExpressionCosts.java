@@ -1,0 +1,78 @@
+package dev.lockstep.expression;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.WorkBudget;
+import dev.lockstep.expression.value.FixedPoint;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Estimates of the memory and the time that an expression takes. */
+public final class ExpressionCosts {
+    /** The {@link WorkBudget} units of visiting one node. */
+    public static final long UNITS_PER_NODE = 16;
+
+    private static final int NODE_BYTES = 48;
+    private static final int MAX_BOUNDED_SIZE_BYTES = 4096;
+
+    /** Functions that take at most one pass over operands of any length. */
+    private static final Set<ScalarFunction> SINGLE_PASS_FUNCTIONS = Set.of(
+            ScalarFunction.EQUAL,
+            ScalarFunction.NOT_EQUAL,
+            ScalarFunction.LESS,
+            ScalarFunction.LESS_OR_EQUAL,
+            ScalarFunction.GREATER,
+            ScalarFunction.GREATER_OR_EQUAL,
+            ScalarFunction.IS_NULL,
+            ScalarFunction.ABS);
+
+    private ExpressionCosts() {}
+
+    /** Returns the heap size of the expression with its constants. */
+    public static long estimateSizeBytes(Expression expression) {
+        WorkBudget.chargeCurrent(UNITS_PER_NODE);
+        long sizeBytes = NODE_BYTES;
+        if (expression instanceof Expression.Literal literal) {
+            sizeBytes += switch (literal.value()) {
+                case String text -> 2L * text.length();
+                case BigDecimal number -> number.unscaledValue().bitLength() / Byte.SIZE;
+                case null, default -> 0;
+            };
+        }
+        for (Expression child : expression.getChildren()) {
+            sizeBytes += estimateSizeBytes(child);
+        }
+        return sizeBytes;
+    }
+
+    /** Returns whether evaluating the expression costs, for every row, about as much as encoding that row. */
+    public static boolean hasBoundedCost(Expression expression) {
+        return estimateSizeBytes(expression) <= MAX_BOUNDED_SIZE_BYTES
+                && !Expressions.containsNode(expression, ExpressionCosts::isUnboundedNode);
+    }
+
+    private static boolean isUnboundedNode(Expression node) {
+        return switch (node) {
+            case Expression.Call call ->
+                !SINGLE_PASS_FUNCTIONS.contains(call.function()) && hasVariableLengthValue(call);
+            case Expression.Cast cast ->
+                !isShortScale(cast.type(), cast.operand().type()) && hasVariableLengthValue(cast);
+            case Expression.Literal literal ->
+                literal.value() instanceof BigDecimal number
+                        && number.precision() + Math.abs(number.scale()) > 2 * FixedPoint.MAX_LONG_DIGITS;
+            default -> false;
+        };
+    }
+
+    private static boolean isShortScale(DataType... types) {
+        return Arrays.stream(types).allMatch(type -> type.isFixedPoint() && type.scale() <= FixedPoint.MAX_LONG_DIGITS);
+    }
+
+    private static boolean hasVariableLengthValue(Expression node) {
+        return Stream.concat(Stream.of(node), node.getChildren().stream())
+                .map(operand -> operand.type().kind())
+                .anyMatch(kind -> kind == TypeKind.TEXT || kind == TypeKind.NUMERIC);
+    }
+}
