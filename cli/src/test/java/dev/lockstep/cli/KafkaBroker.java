@@ -27,11 +27,17 @@ final class KafkaBroker {
 
     private final Path directory;
     private final Path configurationFile;
-    private final int port = findFreePort();
+    private final int port;
     private final int saslPort = findFreePort();
     private Process process;
 
     KafkaBroker(Path directory) throws Exception {
+        this(directory, findFreePort(), findFreePort());
+    }
+
+    /** Starts a broker on {@code directory}, which it formats unless that holds a broker's data. */
+    KafkaBroker(Path directory, int port, int controllerPort) throws Exception {
+        this.port = port;
         this.directory = directory;
         configurationFile = Files.writeString(directory.resolve("server.properties"), """
                 process.roles=broker,controller
@@ -42,19 +48,21 @@ final class KafkaBroker {
                 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
                 sasl.enabled.mechanisms=PLAIN
                 listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader='%5$s';
-                log.dirs=%4$s/data
+                log.dirs=%4$s
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=500
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
                 """.formatted(
-                        port, findFreePort(), saslPort, directory, PASSWORD));
-        LockstepCommand.runProgram(createCommand(
-                "kafka.tools.StorageTool",
-                "format",
-                "--cluster-id=" + Uuid.randomUuid(),
-                "--config=" + configurationFile));
+                        port, controllerPort, saslPort, directory, PASSWORD));
+        if (!Files.exists(directory.resolve("meta.properties"))) {
+            LockstepCommand.runProgram(createCommand(
+                    "kafka.tools.StorageTool",
+                    "format",
+                    "--cluster-id=" + Uuid.randomUuid(),
+                    "--config=" + configurationFile));
+        }
         startProcess();
     }
 

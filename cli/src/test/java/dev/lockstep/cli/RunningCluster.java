@@ -63,6 +63,11 @@ final class RunningCluster {
         Signals.sendSignal(signalName, List.of(nodesById.get(nodeId).get("pid").asText()));
     }
 
+    /** Returns the {@code sql_url} or {@code http_url} of a gateway. */
+    URI getUrl(String fieldName) {
+        return URI.create(nodesById.get(queriedGatewayId).get(fieldName).asText());
+    }
+
     Database getDatabase() {
         return new Database(this::connect);
     }
@@ -84,7 +89,7 @@ final class RunningCluster {
     }
 
     private Connection connect() throws SQLException {
-        URI url = URI.create(nodesById.get(queriedGatewayId).get("sql_url").asText());
+        URI url = getUrl("sql_url");
         String[] credentials = url.getUserInfo().split(":", 2);
         return DriverManager.getConnection(
                 "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()),

@@ -53,23 +53,35 @@ public final class PostgresServer implements AutoCloseable {
      */
     public static PostgresServer start(String... settings) {
         try {
-            Path directory = Files.createTempDirectory("lockstep-postgres");
-            if (IS_ROOT) {
-                Files.setOwner(
-                        directory,
-                        directory
-                                .getFileSystem()
-                                .getUserPrincipalLookupService()
-                                .lookupPrincipalByName(USER_NAME));
-            }
-            PostgresServer server = new PostgresServer(directory, findFreePort());
-            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+            PostgresServer server = createServer(findFreePort());
             server.initializeDataDirectory(List.of(settings));
             server.restart();
             return server;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Starts a server on a copy of {@code dataDirectory}, whose settings name {@code port}. */
+    public static PostgresServer startFromCopy(Path dataDirectory, int port) throws IOException {
+        PostgresServer server = createServer(port);
+        String copy = server.getDataDirectory().toString();
+        server.runCommand(List.of("cp", "-a", dataDirectory.toString(), copy));
+        server.runCommand(List.of("chown", "-R", "--reference=.", copy));
+        server.restart();
+        return server;
+    }
+
+    private static PostgresServer createServer(int port) throws IOException {
+        Path directory = Files.createTempDirectory("lockstep-postgres");
+        if (IS_ROOT) {
+            Files.setOwner(
+                    directory,
+                    directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(USER_NAME));
+        }
+        PostgresServer server = new PostgresServer(directory, port);
+        Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+        return server;
     }
 
     /** Returns the command for one of PostgreSQL's programs, such as {@code psql} or {@code pgbench}. */
@@ -152,6 +164,10 @@ public final class PostgresServer implements AutoCloseable {
         List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", USER_NAME, "--") : List.of());
         command.addAll(List.of(getProgram(name), "--pgdata=" + getDataDirectory()));
         command.addAll(List.of(arguments));
+        runCommand(command);
+    }
+
+    private void runCommand(List<String> command) {
         try {
             Process process = new ProcessBuilder(command)
                     .directory(directory.toFile())

@@ -1,0 +1,214 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.Database.waitUntil;
+import static dev.lockstep.cli.LockstepCommand.runProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
+import dev.lockstep.testing.PostgresServer;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the data directory of a killed cluster of release 0.1.0, which {@code write-archive.sh} wrote. */
+@Timeout(600)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class ReleasedDataIT {
+    private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/released");
+    private static final Pattern VIEW_DEFINITION =
+            Pattern.compile("CREATE MATERIALIZED VIEW (\\w+) .*?AS (SELECT .*);");
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private static Path directory;
+    private static FileChannel portLock;
+    private static PostgresServer postgres;
+    private static KafkaBroker broker;
+    private static RunningCluster cluster;
+    private static Database lockstep;
+
+    @BeforeAll
+    static void startServers(@TempDir Path temporaryDirectory) throws Exception {
+        directory = temporaryDirectory;
+        // The archive fixes the ports, so concurrent builds on one machine take turns.
+        portLock = FileChannel.open(
+                Path.of(System.getProperty("java.io.tmpdir"), "lockstep-released-data.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        portLock.lock();
+        runProgram(List.of(
+                "tar", "-xf", ARCHIVE_DIRECTORY.resolve("0.1.0.tar.xz").toString(), "-C", directory.toString()));
+        postgres = PostgresServer.startFromCopy(directory.resolve("postgres"), 9432);
+        broker = new KafkaBroker(directory.resolve("kafka"), 9433, 9434);
+        cluster = new RunningCluster(directory.resolve("cluster"));
+        lockstep = cluster.getDatabase();
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        postgres.close();
+        broker.killProcess();
+        LockstepCommand.CHECKOUT.run("cluster stop --data-directory " + directory.resolve("cluster"));
+        portLock.close();
+    }
+
+    /** Connectors and views on the last minutes have advanced since, and the {@code corrected_} views were wrong. */
+    @Test
+    @Order(1)
+    void keepsEveryRowOfTheCheckpointAndTheLogTail() throws Exception {
+        List<String> changedNames = listViews().stream()
+                .filter(view -> view.group(1).startsWith("corrected_")
+                        || view.group(2).matches(".*now\\(\\).*(second|minute).*"))
+                .map(view -> view.group(1))
+                .toList();
+        try (Stream<Path> listing = Files.list(directory.resolve("expected/relations"))) {
+            List<Path> files = listing.filter(
+                            file -> !changedNames.contains(file.getFileName().toString()))
+                    .filter(file ->
+                            !file.endsWith("lockstep.connectors") && !file.endsWith("lockstep.source_positions"))
+                    .toList();
+            assertThat(files).hasSizeGreaterThan(250);
+            for (Path file : files) {
+                lockstep.waitForRows("SELECT * FROM " + file.getFileName(), Files.readAllLines(file));
+            }
+        }
+    }
+
+    @Test
+    void keepsUsersAndGrants() throws Exception {
+        URI url = cluster.getUrl("sql_url");
+        Database desk = new Database(() -> DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/lockstep".formatted(url.getHost(), url.getPort()), "desk", "desk-password"));
+
+        assertThat(desk.queryRows("SELECT * FROM category_totals")).isNotEmpty();
+        assertThatThrownBy(() -> desk.queryRows("SELECT * FROM items")).hasMessageContaining("permission denied");
+    }
+
+    @Test
+    @Order(2)
+    void continuesAProducersSequence() throws Exception {
+        assertThat(submitIncrement(3, 1)).isEqualTo(readExpected("reply").getFirst());
+        assertThat(submitIncrement(3, 2)).contains("sequence_conflict");
+        assertThat(submitIncrement(4, 10)).contains("timestamp");
+        assertThat(lockstep.queryRows("SELECT value FROM counters")).containsExactly("13");
+    }
+
+    @Test
+    void resumesAFeedFromItsCursor() throws Exception {
+        lockstep.execute("INSERT INTO items (id, category) VALUES (500, 'last')");
+        List<String> rows = new ArrayList<>(readExpected("snapshot"));
+        HttpRequest request = createRequest("/v1/subscribe?views=category_totals&after="
+                        + readExpected("cursor").getFirst())
+                .build();
+        try (Stream<String> lines =
+                HTTP.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+            for (Iterator<String> remaining = lines.iterator(); !rows.contains("last|1.00|1"); ) {
+                for (JsonNode change : readEvent(remaining).required("changes").path("category_totals")) {
+                    String row = Streams.stream(change.get("row"))
+                            .map(JsonNode::asText)
+                            .collect(Collectors.joining("|"));
+                    assertThat(change.get("weight").asInt() == 1 ? rows.add(row) : rows.remove(row))
+                            .isTrue();
+                }
+            }
+        }
+        assertThat(lockstep.queryRows("SELECT * FROM category_totals")).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void maintainsViewsWithTheResultsOfThisRelease() throws Exception {
+        lockstep.execute("""
+                UPDATE items SET price = price + id % 7, name = name || '9' WHERE id % 3 = 0;
+                DELETE FROM items WHERE id % 10 = 1;
+                DELETE FROM sales WHERE item_id < 100;
+                UPDATE accounts SET balance = balance + account_id, branch_id = 0 WHERE account_id % 5 = 0;
+                UPDATE fx_rates SET eur_rate = eur_rate * 2""");
+        for (MatchResult view : listViews()) {
+            waitUntil(() -> assertThat(
+                            lockstep.queryRows("(TABLE %1$s EXCEPT ALL (%2$s)) UNION ALL ((%2$s) EXCEPT ALL TABLE %1$s)"
+                                    .formatted(view.group(1), view.group(2))))
+                    .as(view.group(1))
+                    .isEmpty());
+        }
+    }
+
+    @Test
+    void resumesSourcesAndSinks() throws Exception {
+        Database upstream = new Database(() -> postgres.connect("postgres"));
+        upstream.execute("UPDATE mirrored SET amount = amount + 1 WHERE id < 10");
+        try (var producer = broker.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>("events", """
+                    {"changes":[{"op":"insert","table":"streamed","row":{"id":3}}]}""")).get();
+        }
+        lockstep.execute("UPDATE items SET price = 77 WHERE id = 7");
+
+        lockstep.waitForRows("TABLE mirrored", upstream.queryRows("TABLE mirrored"));
+        lockstep.waitForRows("TABLE streamed", List.of("1", "2", "3"));
+        String totalsQuery = "SELECT category, total, item_count FROM category_totals";
+        upstream.waitForRows(totalsQuery, lockstep.queryRows(totalsQuery));
+    }
+
+    private static List<MatchResult> listViews() throws IOException {
+        String definitions = Files.readString(ARCHIVE_DIRECTORY.resolve("checkpointed.sql"))
+                + Files.readString(ARCHIVE_DIRECTORY.resolve("log-tail.sql"))
+                + Files.readString(LockstepCommand.PROJECT_DIRECTORY.resolve("examples/treasury/views.sql"));
+        return VIEW_DEFINITION.matcher(definitions).results().toList();
+    }
+
+    private static List<String> readExpected(String name) throws IOException {
+        return Files.readAllLines(directory.resolve("expected").resolve(name));
+    }
+
+    private static JsonNode readEvent(Iterator<String> lines) throws IOException {
+        StringBuilder data = new StringBuilder();
+        for (String line; !(line = lines.next()).isEmpty() || data.isEmpty(); ) {
+            data.append(line.startsWith("data:") ? line.substring("data:".length()) : "");
+        }
+        return new ObjectMapper().readTree(data.toString());
+    }
+
+    private static String submitIncrement(int sequence, int amount) throws Exception {
+        String transaction = """
+                {"changes":[{"op":"update","table":"counters","key":{"name":"produced"},"add":{"value":%d}}]}""".formatted(amount);
+        HttpRequest request = createRequest("/v1/transactions?producer=teller&sequence=" + sequence)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(transaction))
+                .build();
+        return HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body().strip();
+    }
+
+    private static HttpRequest.Builder createRequest(String path) {
+        URI url = cluster.getUrl("http_url");
+        String credentials =
+                Base64.getEncoder().encodeToString(url.getUserInfo().getBytes(StandardCharsets.UTF_8));
+        return HttpRequest.newBuilder(url.resolve(path)).header("Authorization", "Basic " + credentials);
+    }
+}
