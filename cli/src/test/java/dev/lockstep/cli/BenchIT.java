@@ -27,6 +27,9 @@ final class BenchIT {
         JsonNode report = runWithChanges(DEBIT + "," + CREDIT);
 
         assertThat(report.get("views_checked").asInt()).isPositive();
+        assertThat(report.get("feeds_checked").asInt()).isEqualTo(20);
+        // The history and the measurement each have 1,000 transactions of two rows.
+        assertThat(report.get("table_rows_checked").asInt()).isGreaterThanOrEqualTo(4_000);
         assertThat(report.fieldNames())
                 .toIterable()
                 .contains(
@@ -47,7 +50,7 @@ final class BenchIT {
             """);
         Path traffic = Files.writeString(directory.resolve("traffic.jsonl"), "{\"changes\":[" + changes + "]}\r\n\r\n");
         return CHECKOUT.runForJson(
-                "bench --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s"
+                "bench --allow-shortfall --history 2s --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s"
                         .formatted(schema, views, traffic));
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.benchmarks.cluster;
 import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_SECOND;
 
 import dev.lockstep.benchmarks.workload.Workload;
+import dev.lockstep.benchmarks.workload.WorkloadCatalog;
 import dev.lockstep.client.ClientConfiguration;
 import dev.lockstep.client.LockstepClient;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 
 /** One run of a workload against a cluster: load, warm-up, measurement, and a check of the answers. */
@@ -41,20 +43,32 @@ public final class ClusterBenchmark {
                 LockstepClient feedClient = LockstepClient.connect(base.withThreadCount(feedThreadCount))) {
             if (!options.isLoaded()) {
                 observer.reportPhase("creating the views and loading the data");
-                DataLoader.loadWorkload(client, workload);
-                figures.put("load_seconds", toSeconds(clock.getNanos()));
+                client.execute(workload.getSchemaSql() + ";\n" + workload.getViewsSql());
             }
-            return runTraffic(client, feedClient);
+            try (TableChecker tables = new TableChecker(client, WorkloadCatalog.listTables(workload), failures)) {
+                if (!options.isLoaded()) {
+                    DataLoader.loadWorkload(client, workload, tables);
+                    figures.put("load_seconds", toSeconds(clock.getNanos()));
+                }
+                return runTraffic(client, feedClient, tables);
+            }
         }
     }
 
-    private RunReport runTraffic(LockstepClient client, LockstepClient feedClient) throws InterruptedException {
+    private RunReport runTraffic(LockstepClient client, LockstepClient feedClient, TableChecker tables)
+            throws InterruptedException {
+        TrafficDriver traffic = new TrafficDriver(client, workload, options, clock, tables, failures);
+        if (options.history().isPositive()) {
+            observer.reportPhase("loading the history");
+            long historyStartNanos = clock.getNanos();
+            traffic.sendHistory(options.history());
+            figures.put("history_seconds", toSeconds(clock.getNanos() - historyStartNanos));
+        }
         observer.reportPhase("warming up");
-        TrafficDriver traffic = new TrafficDriver(client, workload, options, clock, failures);
         // Traffic fills some views, so their sizes are sampled after the first part of the warm-up.
         traffic.start();
         Thread.sleep(options.warmUp().dividedBy(3));
-        traffic.stop();
+        traffic.stop(0);
         List<ViewProfile> views = ViewProfile.sampleViews(client, workload.getViewsSql());
         observer.reportPhase("connecting the subscribers");
         SubscriberPool pool =
@@ -71,10 +85,13 @@ public final class ClusterBenchmark {
         figures.put("max_subscriber_gap_ms", toMillis(pool.takeMaxGapNanos() / 1000));
         long endNanos = startNanos + options.duration().toNanos();
         lookups.stop();
-        traffic.stop();
+        traffic.stop(failures.getMessages().isEmpty() ? endNanos : 0);
 
         observer.reportPhase("checking the answers");
         pool.drainAndDisconnect(client.getHighestTimestamp());
+        runCheck(
+                "feeds_checked",
+                () -> new FeedChecker(client, failures).checkSubscribers(pool.listSubscribersToCheck()));
         // After an outage only the probe has received each timestamp as it was published.
         List<AlertRecorder> recorders = options.outage() == null
                 ? pool.getAlertRecorders()
@@ -83,14 +100,23 @@ public final class ClusterBenchmark {
                 new LatencyAnalysis(traffic.getSubmissions(), recorders, startNanos, endNanos, failures);
         addLatencyFigures(analysis);
         addStallFigures(recorders, startNanos, endNanos);
-        if (failures.getMessages().isEmpty()) {
-            figures.put("feeds_checked", pool.checkDownstreamTables());
-            figures.put(
-                    "views_checked",
-                    ViewChecker.checkViews(
-                            client, views, workload.getPrincipalViewNames(), CHECK_TIME_BUDGET, failures));
-        }
+        runCheck("table_rows_checked", tables::checkTables);
+        runCheck(
+                "views_checked",
+                () -> ViewChecker.checkViews(
+                        client, views, workload.getPrincipalViewNames(), CHECK_TIME_BUDGET, failures));
         return new RunReport(figures, analysis.timeline, failures.getMessages());
+    }
+
+    /** Runs a check unless the run has failed. A check that throws fails the run, which keeps its other figures. */
+    private void runCheck(String figureName, LongSupplier check) {
+        try {
+            if (failures.getMessages().isEmpty()) {
+                figures.put(figureName, check.getAsLong());
+            }
+        } catch (RuntimeException failure) {
+            failures.addFailure("the check for %s did not finish: %s", figureName, failure);
+        }
     }
 
     private void measure(TrafficDriver traffic, SubscriberPool pool, long startNanos) {
@@ -115,8 +141,18 @@ public final class ClusterBenchmark {
         double seconds = (double) (clock.getNanos() - startNanos) / NANOS_PER_SECOND;
         figures.put("offered_transactions_per_second", Math.round(options.rate()));
         figures.put("transactions_per_second", Math.round((traffic.getAcknowledgedCount() - startCount) / seconds));
+        checkRate(traffic.getAcknowledgedCount() - startCount, seconds);
         addCpuFigures(startCpuSeconds, observer.readServerCpuSeconds(), seconds);
         figures.putAll(storms.join());
+    }
+
+    /** Allows a backlog of one second and one percent at the end of the measurement. */
+    private void checkRate(long acknowledgedCount, double seconds) {
+        if (!options.allowsShortfall() && acknowledgedCount < options.rate() * (seconds * 0.99 - 1)) {
+            failures.addFailure(
+                    "the cluster acknowledged %.0f of the %.0f transactions per second that were offered",
+                    acknowledgedCount / seconds, options.rate());
+        }
     }
 
     private Map<String, Object> runStorms(SubscriberPool pool, long startNanos) {
@@ -152,9 +188,14 @@ public final class ClusterBenchmark {
     }
 
     private void addLatencyFigures(LatencyAnalysis analysis) {
-        addPercentile("visible_p50_ms", analysis.visibleBetweenSettlements, 50);
+        addPercentile("visible_p50_ms", analysis.visible, 50);
         addPercentile("visible_p99_ms", analysis.visibleBetweenSettlements, 99);
         addPercentile("visible_p99_with_settlements_ms", analysis.visible, 99);
+        figures.put(
+                "visible_p99_ms_by_30_seconds",
+                analysis.visibleByWindow.values().stream()
+                        .map(window -> toMillis(window.getValueAtPercentile(99)))
+                        .toList());
         addPercentile("visible_max_ms", analysis.visible, 100);
         addPercentile("visible_after_acknowledgment_p99_ms", analysis.visibleAfterAcknowledgment, 99);
         addPercentile("acknowledgment_p99_ms", analysis.acknowledgment, 99);

@@ -17,10 +17,12 @@ import org.HdrHistogram.Histogram;
  */
 final class LatencyAnalysis {
     private static final long TIMELINE_STEP_MILLIS = 50;
+    private static final long WINDOW_MILLIS = 30_000;
 
     /** From the scheduled send time to the receipt. */
     final Histogram visible = new Histogram(3);
 
+    final TreeMap<Long, Histogram> visibleByWindow = new TreeMap<>();
     final Histogram visibleBetweenSettlements = new Histogram(3);
     final Histogram visibleAfterAcknowledgment = new Histogram(3);
     /** From the scheduled send time to the acknowledgment. */
@@ -54,6 +56,7 @@ final class LatencyAnalysis {
                 .filter(submission -> !submission.isSettlement())
                 .collect(Collectors.groupingBy(Submission::timestamp));
         submissionsByTimestamp.forEach(this::addTimestamp);
+        visibleByWindow.values().forEach(visible::add);
     }
 
     private boolean isMeasured(Submission submission) {
@@ -75,7 +78,10 @@ final class LatencyAnalysis {
         for (Submission submission : submissions) {
             countsByAcknowledgedMillis.addTo(
                     submission.acknowledgedNanos() / NANOS_PER_MILLI, submission.transactionCount());
-            for (int index = 0; index < submission.transactionCount(); index++) {
+            for (int index = 0;
+                    index < submission.transactionCount()
+                            && submission.getScheduledNanos(index) < endNanos - endNanos % NANOS_PER_MILLI;
+                    index++) {
                 long scheduledNanos = submission.getScheduledNanos(index);
                 countsByScheduledMillis.addTo(scheduledNanos / NANOS_PER_MILLI, 1);
                 acknowledgment.recordValue(toMicros(submission.acknowledgedNanos() - scheduledNanos));
@@ -84,12 +90,13 @@ final class LatencyAnalysis {
         List<Long> receipts = findReceipts(timestamp);
         for (Long2LongMap.Entry entry : countsByScheduledMillis.long2LongEntrySet()) {
             long millis = entry.getLongKey();
-            long maxLatency = recordLatencies(visible, entry, receipts);
+            long offsetMillis = (millis - startNanos / NANOS_PER_MILLI) / TIMELINE_STEP_MILLIS * TIMELINE_STEP_MILLIS;
+            Histogram window = visibleByWindow.computeIfAbsent(offsetMillis / WINDOW_MILLIS, _ -> new Histogram(3));
+            long maxLatency = recordLatencies(window, entry, receipts);
             Map.Entry<Long, Long> interval = settlementIntervals.floorEntry(millis);
             if (interval == null || millis > interval.getValue()) {
                 recordLatencies(visibleBetweenSettlements, entry, receipts);
             }
-            long offsetMillis = (millis - startNanos / NANOS_PER_MILLI) / TIMELINE_STEP_MILLIS * TIMELINE_STEP_MILLIS;
             timeline.merge(offsetMillis, maxLatency, Math::max);
         }
         countsByAcknowledgedMillis

@@ -7,6 +7,9 @@ record RowDigest(long rowCount, long hash) {
     static final RowDigest EMPTY = new RowDigest(0, 0);
 
     RowDigest addRows(Rows rows) {
+        if (rows.getRowCount() == 0) {
+            return this;
+        }
         long newRowCount = rowCount;
         for (int row = 0, limit = rows.getRowCount(); row < limit; row++) {
             newRowCount += rows.getWeight(row);

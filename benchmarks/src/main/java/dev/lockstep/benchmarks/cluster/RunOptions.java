@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rate transactions per second from all producers
  * @param warmUp traffic before the measurement; it pauses after a third, while the subscribers connect
+ * @param history the length of past traffic that is loaded in bulk before the warm-up
+ * @param allowsShortfall whether the run passes although the cluster acknowledges less than {@code rate}
  * @param settlementChangeCount the size of the large transaction that is sent every 10 s, or 0 for none
  * @param isLoaded whether the cluster already holds the schema, views and initial data
  * @param outage when, during the measurement, all subscribers disconnect; null for never
@@ -17,6 +19,8 @@ public record RunOptions(
         double rate,
         Duration warmUp,
         Duration duration,
+        Duration history,
+        boolean allowsShortfall,
         int producerCount,
         int subscriberCount,
         double lookupRate,

@@ -4,14 +4,17 @@ import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One feed of a run. It checks the order of timestamps, and can disconnect and later resume from its cursor. */
+/** One feed of a run. It checks the order of timestamps, sums its events, and can disconnect and later resume from its cursor. */
 final class Subscriber {
     private final SubscriptionRequest request;
     private final Consumer<ChangeEvent> handler;
     private final Failures failures;
+    private final Map<String, RowDigest> digestsByViewName = new HashMap<>();
     private @Nullable Subscription subscription;
     private int connectionNumber;
     private long lastEventNanos;
@@ -35,6 +38,14 @@ final class Subscriber {
         long gapNanos = maxGapNanos;
         maxGapNanos = 0;
         return gapNanos;
+    }
+
+    /** Returns the sum of each view's events, by the query that must give the same rows at the cursor. */
+    synchronized Map<String, RowDigest> getDigestsByQuery() {
+        Map<String, RowDigest> digestsByQuery = new HashMap<>();
+        digestsByViewName.forEach((name, digest) -> digestsByQuery.put(
+                "SELECT * FROM %s WHERE %s".formatted(name, request.filters().getOrDefault(name, "true")), digest));
+        return digestsByQuery;
     }
 
     synchronized void connect(LockstepClient client) {
@@ -72,6 +83,10 @@ final class Subscriber {
         maxGapNanos = Math.max(maxGapNanos, lastEventNanos == 0 ? 0 : nowNanos - lastEventNanos);
         lastEventNanos = nowNanos;
         handler.accept(event);
+        for (String name : request.viewNames()) {
+            digestsByViewName.put(
+                    name, digestsByViewName.getOrDefault(name, RowDigest.EMPTY).addRows(event.getChanges(name)));
+        }
         cursor = event.getTimestamp();
     }
 }

@@ -5,14 +5,13 @@ import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_SECOND;
 
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.client.LockstepClient;
-import dev.lockstep.client.QueryOptions;
-import dev.lockstep.client.Rows;
 import dev.lockstep.client.SubscriptionRequest;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 
 /** All subscribers of a run, each on its own connection: 90% dashboards, 9% alerting services, 1% downstream tables. */
 final class SubscriberPool {
@@ -25,8 +24,8 @@ final class SubscriberPool {
     private final SubscriberMix mix;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final List<AlertRecorder> alertRecorders = new ArrayList<>();
-    private final Map<String, Subscriber> downstreamByViewName = new LinkedHashMap<>();
-    private final Map<String, RowDigest> digestsByViewName = new ConcurrentHashMap<>();
+    private final Set<Subscriber> downstreamTables = new HashSet<>();
+
     /** The first alerting service, which stays connected through an outage of the others. */
     private final Subscriber probe;
 
@@ -99,33 +98,17 @@ final class SubscriberPool {
         subscribers.forEach(Subscriber::disconnect);
     }
 
-    /** Compares the sum of each downstream table's deltas with a read of its view at its cursor. */
-    int checkDownstreamTables() {
-        downstreamByViewName.forEach((viewName, subscriber) -> {
-            Rows rows = client.query(List.of("SELECT * FROM " + viewName), QueryOptions.asOf(subscriber.getCursor()))
-                    .results()
-                    .getFirst();
-            RowDigest expected = RowDigest.EMPTY.addRows(rows);
-            RowDigest actual = digestsByViewName.getOrDefault(viewName, RowDigest.EMPTY);
-            if (!expected.equals(actual)) {
-                failures.addFailure(
-                        "the feed of %s sums to %s, but the view is %s at timestamp=%d",
-                        viewName, actual, expected, subscriber.getCursor());
-            }
-        });
-        return downstreamByViewName.size();
+    /** Returns the downstream tables, and then the other subscribers in random order. */
+    List<Subscriber> listSubscribersToCheck() {
+        List<Subscriber> ordered = new ArrayList<>(subscribers);
+        Collections.shuffle(ordered);
+        ordered.sort(Comparator.comparing(subscriber -> !downstreamTables.contains(subscriber)));
+        return ordered;
     }
 
     private void addDownstreamTable(String viewName) {
-        Subscriber subscriber = new Subscriber(
-                SubscriptionRequest.of(viewName),
-                event -> digestsByViewName.put(
-                        viewName,
-                        digestsByViewName
-                                .getOrDefault(viewName, RowDigest.EMPTY)
-                                .addRows(event.getChanges(viewName))),
-                failures);
-        downstreamByViewName.put(viewName, subscriber);
+        Subscriber subscriber = new Subscriber(SubscriptionRequest.of(viewName), _ -> {}, failures);
+        downstreamTables.add(subscriber);
         subscribers.add(subscriber);
     }
 

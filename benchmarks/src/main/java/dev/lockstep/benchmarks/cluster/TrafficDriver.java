@@ -9,6 +9,7 @@ import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -27,6 +28,7 @@ final class TrafficDriver {
 
     private final LockstepClient client;
     private final RunClock clock;
+    private final TableChecker tables;
     private final Failures failures;
     private final double rate;
     private final List<TransactionGenerator> generators = new ArrayList<>();
@@ -34,9 +36,18 @@ final class TrafficDriver {
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final List<Thread> threads = new ArrayList<>();
-    private volatile boolean isStopped;
 
-    TrafficDriver(LockstepClient client, Workload workload, RunOptions options, RunClock clock, Failures failures) {
+    /** Transactions that are scheduled for this time or later are not sent. */
+    private volatile long endNanos;
+
+    TrafficDriver(
+            LockstepClient client,
+            Workload workload,
+            RunOptions options,
+            RunClock clock,
+            TableChecker tables,
+            Failures failures) {
+        this.tables = tables;
         this.client = client;
         this.clock = clock;
         this.failures = failures;
@@ -52,21 +63,36 @@ final class TrafficDriver {
 
     /** Starts a new schedule, which continues the workload where {@link #stop} left it. */
     void start() {
-        isStopped = false;
+        endNanos = Long.MAX_VALUE;
         for (int index = 0; index < generators.size(); index++) {
             TransactionGenerator generator = generators.get(index);
             long startNanos = clock.getNanos() + TICK_NANOS * index / generators.size();
-            double spacingNanos = NANOS_PER_SECOND * generators.size() / rate;
-            startProducer(producer -> new Sender(producer, startNanos, spacingNanos).sendAll(generator));
+            startProducer(producer -> new Sender(producer, startNanos, getSpacingNanos()).sendAll(generator));
         }
         if (settlementGenerator != null) {
             startProducer(producer -> sendSettlements(producer, settlementGenerator));
         }
     }
 
-    /** Stops sending, and waits until everything that was sent is acknowledged. */
-    void stop() throws InterruptedException {
-        isStopped = true;
+    /** Sends the traffic of the past {@code length} as fast as the cluster accepts it, without settlements. */
+    void sendHistory(Duration length) throws InterruptedException {
+        long nowNanos = clock.getNanos();
+        double spacingNanos = getSpacingNanos();
+        for (TransactionGenerator generator : generators) {
+            startProducer(producer -> {
+                TransactionBuffer buffer = new TransactionBuffer(segments -> tables.submitSegments(producer, segments));
+                for (long count = (long) (length.toNanos() / spacingNanos); count > 0; count--) {
+                    buffer.appendTransaction(generator, clock.toEpochMicros(nowNanos - (long) (count * spacingNanos)));
+                }
+                buffer.flush();
+            });
+        }
+        stop(0);
+    }
+
+    /** Sends what is scheduled before {@code endNanos}, and waits until everything that was sent is acknowledged. */
+    void stop(long endNanos) throws InterruptedException {
+        this.endNanos = endNanos;
         for (Thread thread : threads) {
             thread.join();
         }
@@ -78,6 +104,10 @@ final class TrafficDriver {
 
     List<Submission> getSubmissions() {
         return List.copyOf(submissions);
+    }
+
+    private double getSpacingNanos() {
+        return NANOS_PER_SECOND * generators.size() / rate;
     }
 
     private void startProducer(Consumer<Producer> body) {
@@ -99,10 +129,10 @@ final class TrafficDriver {
             TransactionBuffer buffer = new TransactionBuffer(chunks::addAll);
             buffer.appendTransaction(generator, clock.toEpochMicros(dueNanos));
             buffer.flush();
-            while (!isStopped && clock.getNanos() < dueNanos) {
+            while (dueNanos < endNanos && clock.getNanos() < dueNanos) {
                 clock.sleepUntil(Math.min(dueNanos, clock.getNanos() + 100 * NANOS_PER_MILLI));
             }
-            if (isStopped) {
+            if (dueNanos >= endNanos) {
                 return;
             }
             submit(producer, chunks, dueNanos, 0, true);
@@ -116,7 +146,7 @@ final class TrafficDriver {
             double spacingNanos,
             boolean isSettlement) {
         int count = segments.getLast().getTransactionCount();
-        var commit = DataLoader.submitSegments(producer, segments);
+        var commit = tables.submitSegments(producer, segments);
         long sentNanos = clock.getNanos();
         commit.thenAccept(result -> {
             submissions.add(new Submission(
@@ -149,11 +179,13 @@ final class TrafficDriver {
         void sendAll(TransactionGenerator generator) {
             long generatedCount = 0;
             boolean hasMore = true;
-            for (long tickNanos = startNanos; hasMore && !isStopped; tickNanos += TICK_NANOS) {
+            for (long tickNanos = startNanos;
+                    hasMore && getScheduledNanos(generatedCount) < endNanos;
+                    tickNanos += TICK_NANOS) {
                 clock.sleepUntil(tickNanos);
                 long nowNanos = clock.getNanos();
                 for (long dueNanos;
-                        hasMore && !isStopped && (dueNanos = getScheduledNanos(generatedCount)) <= nowNanos;
+                        hasMore && (dueNanos = getScheduledNanos(generatedCount)) <= Math.min(nowNanos, endNanos);
                         generatedCount++) {
                     hasMore = buffer.appendTransaction(generator, clock.toEpochMicros(dueNanos));
                 }

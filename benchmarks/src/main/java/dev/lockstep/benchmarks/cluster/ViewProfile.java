@@ -77,9 +77,9 @@ record ViewProfile(String name, String query, Column firstColumn, int sampledRow
             return null;
         }
         Object value = firstColumnValues.get(random.nextInt(firstColumnValues.size()));
-        return "\"%s\" = '%s'"
+        return "%s = '%s'"
                 .formatted(
-                        firstColumn.name().replace("\"", "\"\""),
+                        KeySample.quoteName(firstColumn.name()),
                         value.toString().replace("'", "''"));
     }
 

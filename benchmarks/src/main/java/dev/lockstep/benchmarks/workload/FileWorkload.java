@@ -1,9 +1,12 @@
 package dev.lockstep.benchmarks.workload;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.change.json.JsonTransactionReader;
+import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.catalog.CatalogTable;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +53,22 @@ public record FileWorkload(
     @Override
     public TransactionGenerator createLoadGenerator(
             Function<String, TableDefinition> tables, int partIndex, int partCount) {
-        return initialDataFile == null || partIndex > 0 ? EMPTY : new FileGenerator(initialDataFile, tables, false);
+        return initialDataFile == null || partIndex > 0
+                ? EMPTY
+                : new FileGenerator(initialDataFile, addDefaults(tables), false);
     }
 
     @Override
     public TransactionGenerator createTrafficGenerator(
             Function<String, TableDefinition> tables, int partIndex, int partCount, double rate) {
-        return partIndex > 0 ? EMPTY : new FileGenerator(trafficFile, tables, true);
+        return partIndex > 0 ? EMPTY : new FileGenerator(trafficFile, addDefaults(tables), true);
+    }
+
+    private Function<String, TargetTable> addDefaults(Function<String, TableDefinition> tables) {
+        Map<String, CatalogTable> declaredTables =
+                Maps.uniqueIndex(WorkloadCatalog.listTables(this), CatalogTable::name);
+        return tables.andThen(table -> new TargetTable(
+                table, Objects.requireNonNull(declaredTables.get(table.name())).defaults()));
     }
 
     private static String readText(Path file) {
@@ -67,13 +81,13 @@ public record FileWorkload(
 
     private static final class FileGenerator implements TransactionGenerator {
         private final Path file;
-        private final Function<String, TableDefinition> tables;
+        private final Function<String, TargetTable> tables;
         private final boolean isRepeating;
-        private @Nullable JsonTransactionReader jsonReader;
         private @Nullable BufferedReader lines;
         private long lineNumber;
+        private boolean hasEnded;
 
-        FileGenerator(Path file, Function<String, TableDefinition> tables, boolean isRepeating) {
+        FileGenerator(Path file, Function<String, TargetTable> tables, boolean isRepeating) {
             this.file = file;
             this.tables = tables;
             this.isRepeating = isRepeating;
@@ -81,11 +95,10 @@ public record FileWorkload(
 
         @Override
         public boolean generateTransaction(TransactionBuffer buffer, long nowMicros) {
-            if (jsonReader == null) {
-                jsonReader = buffer.createJsonReader(tables);
-            }
+            JsonTransactionReader jsonReader = buffer.getJsonReader(tables);
             try {
-                return readTransaction(jsonReader) || (isRepeating && readTransaction(jsonReader));
+                hasEnded = hasEnded || !(readTransaction(jsonReader) || (isRepeating && readTransaction(jsonReader)));
+                return !hasEnded;
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             } catch (LockstepException failure) {

@@ -5,18 +5,19 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Packs generated transactions into submissions: one segment of whole transactions, or the chunks of a large one. */
 public final class TransactionBuffer {
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Consumer<List<ChangeSegment>> submissionHandler;
     private final List<ChangeSegment> chunks = new ArrayList<>();
+    private @Nullable JsonTransactionReader jsonReader;
 
     public TransactionBuffer(Consumer<List<ChangeSegment>> submissionHandler) {
         this.submissionHandler = submissionHandler;
@@ -32,9 +33,12 @@ public final class TransactionBuffer {
         buildIfFull();
     }
 
-    /** Returns a reader whose transactions go into this buffer. */
-    JsonTransactionReader createJsonReader(Function<String, TableDefinition> tables) {
-        return new JsonTransactionReader(builder, name -> TargetTable.of(tables.apply(name)), this::buildIfFull);
+    /** Returns the reader whose transactions go into this buffer. */
+    JsonTransactionReader getJsonReader(Function<String, TargetTable> tables) {
+        if (jsonReader == null) {
+            jsonReader = new JsonTransactionReader(builder, tables::apply, this::buildIfFull);
+        }
+        return jsonReader;
     }
 
     private void buildIfFull() {

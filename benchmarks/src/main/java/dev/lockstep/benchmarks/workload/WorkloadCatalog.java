@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
@@ -27,6 +28,17 @@ public final class WorkloadCatalog {
         }
         Set<Rule> rules = Sets.complementOf(disabledRules, Rule.class);
         return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(Optimizer.optimize(catalog, rules)));
+    }
+
+    /** Returns the tables of the workload's schema, whose ids are not those of any cluster. */
+    public static List<CatalogTable> listTables(Workload workload) {
+        Catalog catalog = Catalog.EMPTY;
+        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql())) {
+            catalog = applyDefinition(catalog, parsed);
+        }
+        return catalog.getTables().stream()
+                .filter(table -> !table.name().startsWith("lockstep."))
+                .toList();
     }
 
     private static Catalog applyDefinition(Catalog catalog, ParsedStatement parsed) {

@@ -6,19 +6,25 @@ import dev.lockstep.benchmarks.auction.AuctionWorkload;
 import dev.lockstep.benchmarks.inventory.InventoryWorkload;
 import dev.lockstep.benchmarks.treasury.TreasuryWorkload;
 import dev.lockstep.benchmarks.workload.ExampleWorkload;
+import dev.lockstep.benchmarks.workload.FileWorkload;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.sql.parser.SqlParser;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,6 +45,26 @@ final class ComputeBenchmarkTest {
         assertThat(report.figures())
                 .containsEntry(
                         "checked_views", SqlParser.parse(workload.getViewsSql()).size());
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void loadsInitialDataOnceAndWithDefaults(@TempDir Path directory) throws IOException {
+        Workload workload = new FileWorkload(
+                Files.writeString(
+                        directory.resolve("schema.sql"),
+                        "CREATE TABLE a (n integer DEFAULT 7); CREATE TABLE b (n integer);"),
+                Files.writeString(
+                        directory.resolve("views.sql"),
+                        "CREATE MATERIALIZED VIEW invariant_sum AS SELECT sum(n) FROM a HAVING sum(n) IS DISTINCT FROM 7;"),
+                Files.writeString(
+                        directory.resolve("initial.jsonl"),
+                        "{\"changes\":[{\"op\":\"insert\",\"table\":\"a\",\"row\":{}}]}"),
+                Files.writeString(
+                        directory.resolve("traffic.jsonl"),
+                        "{\"changes\":[{\"op\":\"insert\",\"table\":\"b\",\"row\":{}}]}"));
+
+        assertThat(runBenchmark(workload, Set.of()).failures()).isEmpty();
     }
 
     @Test

@@ -54,6 +54,16 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--warm-up", defaultValue = "30s", description = "Traffic before the measurement.")
     private Duration warmUp = Duration.ZERO;
 
+    @Option(
+            names = "--history",
+            paramLabel = "LENGTH",
+            defaultValue = "0s",
+            description = "Past traffic to load in bulk before the warm-up, which ages the cluster.")
+    private Duration history = Duration.ZERO;
+
+    @Option(names = "--allow-shortfall", description = "Pass although the cluster does not sustain the rate.")
+    private boolean allowsShortfall;
+
     @Option(names = "--rate", description = "Transactions per second. Default: the workload's peak.")
     private @Nullable Double rate;
 
@@ -139,6 +149,8 @@ public final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(rate, workload.getPeakRate()),
                 warmUp,
                 duration,
+                history,
+                allowsShortfall,
                 producerCount,
                 subscriberCount,
                 lookupRate,

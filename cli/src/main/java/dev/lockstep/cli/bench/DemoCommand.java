@@ -59,6 +59,8 @@ public final class DemoCommand implements Callable<Integer> {
                     workload.getPeakRate(),
                     WARM_UP,
                     duration,
+                    Duration.ZERO,
+                    true,
                     PRODUCER_COUNT,
                     SUBSCRIBER_COUNT,
                     LOOKUP_RATE,
