@@ -20,6 +20,10 @@ final class DistinctUpdates {
         keys = new KeyTable(identifyingColumns.length, 0, scratch);
     }
 
+    int getUpdateCount() {
+        return keys.getSize();
+    }
+
     boolean isEmpty() {
         return rows.isEmpty();
     }

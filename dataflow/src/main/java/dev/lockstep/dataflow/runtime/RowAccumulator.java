@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WorkBudget;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Chunks pass through dozens of accumulators in turn, and together their tables would not fit the cache. So unless it
  * had few keys last time, an accumulator only appends its input, and builds its table in one go when it is drained.
+ * Beyond {@link #MAX_TABLE_KEY_COUNT} keys, as in the fan-out of one dimension row, it uses {@link OverflowPartitions}.
  */
 public final class RowAccumulator {
     private static final int MAX_EAGER_KEY_COUNT = 2500;
     private static final int MAX_DEFERRED_ROWS = 1 << 17;
+
+    /** Leaves room for the deferred rows below a power of two. */
+    private static final int MAX_TABLE_KEY_COUNT = 380_000;
 
     private final int keyCount;
     private final int width;
@@ -29,6 +34,8 @@ public final class RowAccumulator {
     private final Consumer<Batch> deferredAdder = this::sumRows;
 
     private @Nullable DistinctUpdates distinctUpdates;
+    private @Nullable OverflowPartitions overflow;
+    private int[] partitionColumns;
 
     public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
         this.keyCount = keyCount;
@@ -37,11 +44,13 @@ public final class RowAccumulator {
         this.scratch = scratch;
         table = new KeyTable(keyCount, measureCount + 1, scratch);
         deferredRows = new ChunkBuffer(width, scratch);
+        partitionColumns = Batches.listRange(0, keyCount);
     }
 
     /** Names columns that usually identify a row, so that a timestamp of only updates of different rows needs no summing. */
     public void expectUpdates(int[] identifyingColumns) {
         distinctUpdates = new DistinctUpdates(width, identifyingColumns, scratch);
+        partitionColumns = identifyingColumns;
     }
 
     public boolean isEmpty() {
@@ -56,7 +65,7 @@ public final class RowAccumulator {
     /** Adds a chunk whose columns are the keys followed by the measures. */
     public void addRows(Batch rows) {
         if (distinctUpdates != null && !hasRowsToSum()) {
-            if (distinctUpdates.tryAddRows(rows)) {
+            if (distinctUpdates.getUpdateCount() < MAX_TABLE_KEY_COUNT && distinctUpdates.tryAddRows(rows)) {
                 return;
             }
             distinctUpdates.drain(this::addRowsToSum);
@@ -65,17 +74,23 @@ public final class RowAccumulator {
     }
 
     private boolean hasRowsToSum() {
-        return table.getSize() > 0 || !deferredRows.isEmpty();
+        return table.getSize() > 0 || !deferredRows.isEmpty() || overflow != null;
     }
 
     private void addRowsToSum(Batch rows) {
         if (table.getPreviousSize() <= MAX_EAGER_KEY_COUNT) {
             sumRows(rows);
-            return;
+        } else {
+            deferredRows.appendRows(rows, 0, rows.getRowCount());
+            if (deferredRows.getRowCount() >= MAX_DEFERRED_ROWS) {
+                deferredRows.drain(deferredAdder);
+            }
         }
-        deferredRows.appendRows(rows, 0, rows.getRowCount());
-        if (deferredRows.getRowCount() >= MAX_DEFERRED_ROWS) {
-            deferredRows.drain(deferredAdder);
+        if (table.getSize() >= MAX_TABLE_KEY_COUNT) {
+            if (overflow == null) {
+                overflow = new OverflowPartitions(width, partitionColumns, scratch);
+            }
+            drainTable(Scratch.CHUNK_ROWS, overflow::addRows);
         }
     }
 
@@ -93,6 +108,17 @@ public final class RowAccumulator {
             return;
         }
         deferredRows.drain(deferredAdder);
+        OverflowPartitions partitions = overflow;
+        overflow = null;
+        if (partitions == null) {
+            drainTable(maxChunkRows, consumer);
+        } else {
+            drainTable(Scratch.CHUNK_ROWS, partitions::addRows);
+            partitions.drain(deferredAdder, () -> drainTable(maxChunkRows, consumer));
+        }
+    }
+
+    private void drainTable(int maxChunkRows, Consumer<Batch> consumer) {
         table.releaseSlots();
         long mark = scratch.getMark();
         for (int from = 0, to; from < table.getSize(); from = to) {
@@ -115,6 +141,7 @@ public final class RowAccumulator {
         if (count == 0) {
             return;
         }
+        WorkBudget.chargeCurrent(count * WorkBudget.UNITS_PER_ROW);
         long mark = scratch.getMark();
         int[] groups = scratch.allocateIndexes();
         table.numberKeys(rows, groups);
