@@ -15,6 +15,7 @@ import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.output.ViewChecksums;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -67,6 +68,7 @@ public final class Shard implements AutoCloseable {
     private final Outboxes outboxes;
     private final PlanManager plans;
     private final FailureTracker failures;
+    private final ViewChecksums checksums;
     private List<InputSegment> segments = List.of();
     private @Nullable HeapGuard heapGuard;
     private int stageCount;
@@ -95,6 +97,7 @@ public final class Shard implements AutoCloseable {
         plans = new PlanManager(context, tables, reader, outboxes);
         failures = new FailureTracker(context, plans);
         plans.restoreState(planState, isRescaled);
+        checksums = new ViewChecksums(store, plans.getActiveCatalog().getVersion());
         failures.applyFailures();
         reader.recordErrors(listErrors());
     }
@@ -213,7 +216,12 @@ public final class Shard implements AutoCloseable {
         plans.releaseRetiredOperators();
         store.getPool().sweep();
         return new StepOutput(
-                getTimestamp(), getActiveCatalog().getVersion(), plans.getBackfillProgress(), deltas, viewErrors);
+                getTimestamp(),
+                getActiveCatalog().getVersion(),
+                plans.getBackfillProgress(),
+                deltas,
+                viewErrors,
+                checksums.addStep(getActiveCatalog(), deltas, viewErrors));
     }
 
     /** Returns the timestamp of the current or last step, or 0 before the first. */
@@ -244,6 +252,7 @@ public final class Shard implements AutoCloseable {
     /** Starts a checkpoint of the last timestamp; {@code base} is this shard's last complete checkpoint, if any. */
     public CheckpointWriter beginCheckpoint(@Nullable CheckpointManifest base) {
         checkBetweenSteps();
+        checksums.saveSums();
         return new CheckpointWriter(
                 store, configuration.getRange(), base, plans.getState().encode());
     }

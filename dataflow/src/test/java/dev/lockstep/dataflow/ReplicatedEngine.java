@@ -68,9 +68,9 @@ final class ReplicatedEngine implements AutoCloseable {
         return outputs.get(random.nextInt(REPLICA_COUNT));
     }
 
-    private static List<List<Long>> summarizeOutputs(List<StepOutput> outputs) {
+    private static List<List<Object>> summarizeOutputs(List<StepOutput> outputs) {
         return outputs.stream()
-                .map(output -> List.of(output.getChecksum(), output.activeCatalogVersion()))
+                .map(output -> List.<Object>of(output.checksum(), output.activeCatalogVersion()))
                 .toList();
     }
 

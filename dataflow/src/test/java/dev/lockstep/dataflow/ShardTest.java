@@ -308,8 +308,9 @@ final class ShardTest {
                                 .mapToInt(ViewDelta::rowCount)
                                 .sum())
                         .isEqualTo(rowCount / 2 + 2_000);
-                checksums.add(
-                        outputs.stream().mapToLong(StepOutput::getChecksum).sum());
+                checksums.add(outputs.stream()
+                        .mapToLong(output -> output.checksum().sum())
+                        .sum());
             }
         }
         assertThat(checksums).hasSize(1);

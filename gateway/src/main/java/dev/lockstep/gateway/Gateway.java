@@ -74,6 +74,7 @@ public final class Gateway implements Backend {
         ingest = new IngestService(environment, sequencer, catalogs);
         feeds = new FeedHub(environment, new ClusterFeedSource(environment, catalogs, viewStates, workers, scanRouter));
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
+        workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
         bootstrapCatalog(initialPassword);
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.worker;
 
+import com.google.common.collect.Maps;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -32,7 +34,9 @@ import dev.lockstep.worker.topology.OperatorFailure;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +66,10 @@ final class Replica {
     private final OutputPublisher publisher;
     private final ReadService reads;
     private final Checkpointer checkpointer;
+
+    /** The checksum at the last checkpoint timestamp, and while the layout is pending all from the seal on. */
+    private final NavigableMap<Long, OutputChecksum> checksums = new TreeMap<>();
+
     private Topology topology;
     private Layout layout;
     private Phase phase = Phase.RESTORING;
@@ -159,7 +167,11 @@ final class Replica {
                 checkpointer.getBaseTimestamp(),
                 checkpointer.isWriting(),
                 catalogChangeTimestamp,
-                operatorFailure);
+                operatorFailure,
+                new TreeMap<>(Maps.filterKeys(
+                        checksums,
+                        timestamp -> timestamp == flaggedTimestamp
+                                || timestamp == topology.getSeal().timestamp())));
     }
 
     /** Returns whether this replica is stale and a new one could start from a later timestamp. */
@@ -312,14 +324,26 @@ final class Replica {
             configureHistory();
         }
         history.append(output);
+        recordChecksum(record, output.checksum());
         reads.completeTimestamp(completedTimestamp);
         if (record.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
-            checkpointer.handleCheckpoint(completedTimestamp, isNeeded && isWriter(), catalogChangeTimestamp);
+            checkpointer.handleCheckpoint(
+                    completedTimestamp, output.checksum(), isNeeded && isWriter(), catalogChangeTimestamp);
             flaggedTimestamp = completedTimestamp;
         }
         yieldToCheckpoint();
         startNextStep();
+    }
+
+    private void recordChecksum(TimestampRecord record, OutputChecksum checksum) {
+        boolean isPending = layout.equals(topology.pending());
+        if (isPending || record.checkpoint()) {
+            checksums
+                    .headMap(isPending ? topology.getSeal().timestamp() : Long.MAX_VALUE)
+                    .clear();
+            checksums.put(record.timestamp(), checksum);
+        }
     }
 
     private UploadSchedule getUploadSchedule() {

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.graph;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -38,7 +39,9 @@ public final class ViewErrors {
                     viewIds.forEach(viewId -> errors.add(new ViewError(viewId, entry.code(), entry.count())));
                 }
             } else if (operator instanceof SinkOperator sink) {
-                sink.getViewIds().forEach(viewId -> errors.add(new ViewError(viewId, ErrorCode.LIMIT_EXCEEDED, 1)));
+                sink.getViewIds()
+                        .forEach(viewId -> errors.add(
+                                new ViewError(viewId, ErrorCode.LIMIT_EXCEEDED, 1, FailureCause.UNRECORDED)));
             }
         }
         return ViewError.combine(errors);

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.output;
 
-import dev.lockstep.core.Hashing;
 import java.util.List;
 
 /**
@@ -17,23 +16,5 @@ public record StepOutput(
         long activeCatalogVersion,
         double backfillProgress,
         List<ViewDelta> deltas,
-        List<ViewError> errors) {
-
-    /**
-     * Returns a checksum that is independent of row order, so replicas agree on it. The sum over all shards is
-     * independent of the shard count too.
-     */
-    public long getChecksum() {
-        long checksum = 0;
-        for (ViewDelta delta : deltas) {
-            checksum += delta.checksum() * (Hashing.combine(Hashing.SEED, delta.viewId()) | 1);
-        }
-        for (ViewError error : errors) {
-            checksum += error.rowCount()
-                    * Hashing.combine(
-                            Hashing.combine(Hashing.SEED, error.viewId()),
-                            error.code().getId());
-        }
-        return checksum;
-    }
-}
+        List<ViewError> errors,
+        OutputChecksum checksum) {}

@@ -3,47 +3,73 @@ package dev.lockstep.dataflow.output;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.dataflow.control.FailureCause;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A count of the rows that cause one kind of error in one view. A shard reports its own count, which may be negative
  * after a change of the shard count. A view is in error if {@link #combine} over all shards leaves an entry for it.
+ *
+ * @param failure set if the view has lost its state, so that only a rebuild ends the error
  */
-public record ViewError(int viewId, ErrorCode code, long rowCount) {
+public record ViewError(
+        int viewId, ErrorCode code, long rowCount, @Nullable FailureCause failure) {
     private static final Comparator<ViewError> ORDER = Comparator.comparingInt(ViewError::viewId)
             // The other errors of a view over a partly loaded table mean nothing.
             .thenComparing(error -> error.code() != ErrorCode.SOURCE_UNAVAILABLE)
             .thenComparing(ViewError::code);
 
+    public ViewError(int viewId, ErrorCode code, long rowCount) {
+        this(viewId, code, rowCount, null);
+    }
+
     /** Sums the counts of each view and code, drops zeros and sorts the rest. Associative, so relays may apply it. */
     public static List<ViewError> combine(Collection<ViewError> errors) {
         Map<ViewError, ViewError> sums = new TreeMap<>(ORDER);
         for (ViewError error : errors) {
-            sums.merge(error, error, (sum, next) -> new ViewError(sum.viewId, sum.code, sum.rowCount + next.rowCount));
+            sums.merge(error, error, ViewError::addError);
         }
         return sums.values().stream().filter(error -> error.rowCount != 0).toList();
     }
 
+    private ViewError addError(ViewError other) {
+        return new ViewError(viewId, code, rowCount + other.rowCount, failure != null ? failure : other.failure);
+    }
+
     /** Returns the text that clients see. */
     public String getMessage() {
-        if (code == ErrorCode.SOURCE_UNAVAILABLE) {
-            return "its source has not completed a snapshot, or has missed changes; see lockstep.connectors and lockstep.unavailable_tables";
-        }
-        return code == ErrorCode.LIMIT_EXCEEDED
-                ? "the view exceeded a limit on its state or output size; drop it to free its state"
-                : code.getDescription();
+        return failure == null
+                ? code.getDescription()
+                : "the view is suspended: %s; rebuild it with REFRESH MATERIALIZED VIEW, or drop it"
+                        .formatted(failure.message());
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeVarint(viewId).writeVarint(code.getId()).writeSignedVarint(rowCount);
+        writer.writeVarint(viewId)
+                .writeVarint(code.getId())
+                .writeSignedVarint(rowCount)
+                .writeNullable(failure, FailureCause::writeTo);
     }
 
     public static ViewError readFrom(ByteReader reader) {
+        ViewError counted = readWithoutCause(reader);
         return new ViewError(
-                reader.readVarintAsInt(), ErrorCode.fromId(reader.readVarintAsInt()), reader.readSignedVarint());
+                counted.viewId, counted.code, counted.rowCount, reader.readNullable(FailureCause::readFrom));
+    }
+
+    /** Reads the encoding in the feed history of release 0.1.0. */
+    public static ViewError readWithoutCause(ByteReader reader) {
+        int viewId = reader.readVarintAsInt();
+        ErrorCode code = ErrorCode.fromId(reader.readVarintAsInt());
+        return new ViewError(
+                viewId,
+                code,
+                reader.readSignedVarint(),
+                code == ErrorCode.LIMIT_EXCEEDED ? FailureCause.UNRECORDED : null);
     }
 }

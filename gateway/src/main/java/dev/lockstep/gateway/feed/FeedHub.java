@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.feed.FeedEvent;
@@ -36,6 +37,8 @@ public final class FeedHub implements FeedService {
     private final LiveSelection selection;
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
     private final Counter blockCounter;
+    private long discardedTimestamp;
+    private boolean hasPublished;
 
     public FeedHub(Environment environment, FeedSource source) {
         context = new FeedContext(environment, source, environment.createComputeExecutor("feed-live"));
@@ -76,6 +79,7 @@ public final class FeedHub implements FeedService {
             queuedTimestampCount.incrementAndGet();
             context.liveExecutor().execute(() -> {
                 queuedTimestampCount.decrementAndGet();
+                hasPublished = true;
                 dispatcher.publishTimestamp(completed);
                 admissionQueue.startGroup();
                 selection.update(subscribers);
@@ -88,6 +92,28 @@ public final class FeedHub implements FeedService {
         context.liveExecutor().execute(() -> subscribers.forEach(subscriber -> checkAccess(subscriber, catalog)));
     }
 
+    /** Ends the running feeds, and refuses cursors up to {@code timestamp}, because a replay has contradicted their output. */
+    public void discardCursors(long timestamp) {
+        context.liveExecutor().execute(() -> {
+            discardedTimestamp = timestamp;
+            subscribers.stream()
+                    .filter(subscriber -> hasPublished || isDiscarded(subscriber))
+                    .forEach(this::requireSnapshot);
+        });
+    }
+
+    private boolean isDiscarded(Subscriber subscriber) {
+        Long cursor = subscriber.request.afterTimestamp();
+        return cursor != null && discardedTimestamp > 0 && cursor <= discardedTimestamp;
+    }
+
+    private void requireSnapshot(Subscriber subscriber) {
+        subscriber.fail(LockstepException.format(
+                ErrorCode.CURSOR_EXPIRED,
+                "a replay did not reproduce the output up to timestamp=%d; subscribe without a cursor",
+                discardedTimestamp));
+    }
+
     private static void checkAccess(Subscriber subscriber, Catalog catalog) {
         try {
             Admission.checkAccess(subscriber.request, catalog);
@@ -97,6 +123,10 @@ public final class FeedHub implements FeedService {
     }
 
     private void addSubscriber(Subscriber subscriber) {
+        if (isDiscarded(subscriber)) {
+            requireSnapshot(subscriber);
+            return;
+        }
         subscribers.add(subscriber);
         selection.addSubscriber(subscriber);
         admissionQueue.addSubscriber(subscriber);

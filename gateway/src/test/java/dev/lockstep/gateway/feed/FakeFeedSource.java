@@ -11,6 +11,7 @@ import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.expression.evaluation.Evaluator;
@@ -86,7 +87,11 @@ final class FakeFeedSource implements FeedSource {
         }
         catalog = builder.build();
         Map<Integer, Map<Row, Long>> contents = VIEW_IDS.stream().collect(Collectors.toMap(id -> id, _ -> Map.of()));
-        steps.put(1000L, new Step(new CompletedTimestamp(1000, 0, 1, 1, 0, 0, List.of(), List.of()), contents));
+        steps.put(
+                1000L,
+                new Step(
+                        new CompletedTimestamp(1000, 0, 1, 1, OutputChecksum.UNKNOWN, 0, List.of(), List.of()),
+                        contents));
     }
 
     /** Long enough to be a pool handle. */
@@ -158,7 +163,8 @@ final class FakeFeedSource implements FeedSource {
         List<ViewError> errors = viewsInError.stream()
                 .map(id -> new ViewError(id, ErrorCode.DIVISION_BY_ZERO, 1))
                 .toList();
-        CompletedTimestamp output = new CompletedTimestamp(timestamp, steps.lastKey(), 1, 1, 0, 0, deltas, errors);
+        CompletedTimestamp output =
+                new CompletedTimestamp(timestamp, steps.lastKey(), 1, 1, OutputChecksum.UNKNOWN, 0, deltas, errors);
         steps.put(timestamp, new Step(output, contents));
         if (!hasFaults || random.nextInt(100) != 0) {
             hub.publishTimestamp(selectRows(output, liveVersion, liveSelection));

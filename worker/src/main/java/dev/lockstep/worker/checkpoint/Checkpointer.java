@@ -1,6 +1,7 @@
 package dev.lockstep.worker.checkpoint;
 
 import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
@@ -55,6 +56,7 @@ public final class Checkpointer implements AutoCloseable {
         final long timestamp;
         final long attemptBaseTimestamp = baseTimestamp;
         final long catalogChangeTimestamp;
+        final OutputChecksum checksum;
         final long startMillis = environment.getClock().getMonotonicMillis();
         final List<ShardUpload> uploads = new ArrayList<>();
         final Map<Integer, CheckpointManifest> shardManifests = new TreeMap<>();
@@ -62,7 +64,8 @@ public final class Checkpointer implements AutoCloseable {
         @Nullable
         HistoryManifest history;
 
-        Attempt(long timestamp, long catalogChangeTimestamp) {
+        Attempt(long timestamp, OutputChecksum checksum, long catalogChangeTimestamp) {
+            this.checksum = checksum;
             this.timestamp = timestamp;
             this.catalogChangeTimestamp = catalogChangeTimestamp;
         }
@@ -104,7 +107,13 @@ public final class Checkpointer implements AutoCloseable {
             access.writeUntilDone(GroupManifest.CODEC.encode(manifest), BlobKind.CHECKPOINT, blob -> {
                 referenced.add(blob);
                 reportCheckpoint(new CheckpointReport(
-                        source.generation, source.groupIndex, timestamp, attemptBaseTimestamp, blob, referenced));
+                        source.generation,
+                        source.groupIndex,
+                        timestamp,
+                        attemptBaseTimestamp,
+                        blob,
+                        referenced,
+                        checksum));
             });
         }
 
@@ -186,7 +195,8 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     /** Handles a checkpoint timestamp, directly after its step. Any unfinished attempt is abandoned. */
-    public void handleCheckpoint(long timestamp, boolean isWriter, long catalogChangeTimestamp) {
+    public void handleCheckpoint(
+            long timestamp, OutputChecksum checksum, boolean isWriter, long catalogChangeTimestamp) {
         if (attempt != null) {
             attempt.uploads.forEach(ShardUpload::cancel);
             close();
@@ -195,7 +205,7 @@ public final class Checkpointer implements AutoCloseable {
         blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
         if (isWriter) {
-            attempt = new Attempt(timestamp, catalogChangeTimestamp);
+            attempt = new Attempt(timestamp, checksum, catalogChangeTimestamp);
             attempt.start(upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1));
         } else {
             source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));

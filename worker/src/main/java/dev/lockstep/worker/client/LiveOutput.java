@@ -1,5 +1,6 @@
 package dev.lockstep.worker.client;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -9,7 +10,10 @@ import dev.lockstep.worker.output.Subscription;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.OutputSeal;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's subscription to the serving layout's output, which follows it from one generation to the next. */
@@ -20,6 +24,7 @@ final class LiveOutput {
     private final Messenger messenger;
     private final int treeIndex;
     private final CoordinatorClient coordinator;
+    private final ReplayVerifier verifier;
     private Consumer<CompletedTimestamp> listener = _ -> {};
     private ViewSelection selection = ViewSelection.EMPTY;
     private long version;
@@ -28,10 +33,15 @@ final class LiveOutput {
 
     private record Connection(Layout layout, OutputCollector collector) {}
 
-    LiveOutput(Messenger messenger, CoordinatorClient coordinator) {
+    LiveOutput(
+            Messenger messenger,
+            CoordinatorClient coordinator,
+            LongFunction<CompletableFuture<OutputChecksum>> historyReader) {
         this.messenger = messenger;
         this.treeIndex = messenger.getEnvironment().getRandom().nextInt(TREE_COUNT);
         this.coordinator = coordinator;
+        this.verifier =
+                new ReplayVerifier(messenger.getEnvironment(), coordinator, historyReader, this::publishTimestamp);
         messenger.register(OutputMessage.TYPE, (source, message) -> {
             if (connection != null) {
                 connection.collector.acceptMessage(source, message);
@@ -57,7 +67,12 @@ final class LiveOutput {
         renewSubscription();
     }
 
-    void setLayout(Layout layout) {
+    OutputSeal getPublishedSeal() {
+        return verifier.getPublishedSeal();
+    }
+
+    void setLayout(Layout layout, OutputSeal seal) {
+        verifier.updateTopology(layout.generation(), seal);
         if (connection != null && connection.layout.generation() == layout.generation()) {
             connection = new Connection(layout, connection.collector);
         } else {
@@ -66,7 +81,7 @@ final class LiveOutput {
                     new GroupRange(treeIndex % layout.getGroupCount(), layout.getGroupCount())
                             .split(layout.getGroupCount()),
                     false,
-                    this::publishTimestamp,
+                    verifier::acceptOutput,
                     () -> coordinator.reportDivergence(layout.generation()));
             connection = new Connection(layout, collector);
         }

@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.sequencer.SequencerClient;
@@ -24,6 +25,7 @@ import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +64,13 @@ public final class WorkerClient {
     private final LiveOutput liveOutput;
     private final int treeRotation;
     private Topology topology = Topology.INITIAL;
+    private LongConsumer discardListener = _ -> {};
 
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
         this.environment = messenger.getEnvironment();
         this.coordinator = new CoordinatorClient(messenger, sequencers);
         this.caller = new ReplicaCaller(messenger);
-        this.liveOutput = new LiveOutput(messenger, coordinator);
+        this.liveOutput = new LiveOutput(messenger, coordinator, this::readChecksum);
         this.treeRotation = environment.getRandom().nextInt(Integer.MAX_VALUE);
         environment.getScheduler().execute(this::pollTopology);
     }
@@ -82,6 +86,11 @@ public final class WorkerClient {
      */
     public void subscribe(Consumer<CompletedTimestamp> listener) {
         liveOutput.setListener(listener);
+    }
+
+    /** Sets the only listener for {@link OutputSeal#discardedTimestamp}. It runs before any contradicting output arrives. */
+    public void setDiscardListener(LongConsumer listener) {
+        discardListener = listener;
     }
 
     /** Asks for these rows in later timestamps, each of which says what {@code version} it covers. Versions must grow. */
@@ -107,9 +116,22 @@ public final class WorkerClient {
 
     private CompletableFuture<List<CompletedTimestamp>> readHistory(
             ViewSelection selection, long afterTimestamp, int maxBytes, boolean isForFeed) {
-        if (afterTimestamp >= liveOutput.getPublishedTimestamp()) {
-            return CompletableFuture.completedFuture(List.of());
-        }
+        return afterTimestamp >= liveOutput.getPublishedTimestamp()
+                ? CompletableFuture.completedFuture(List.of())
+                : gatherHistory(selection, afterTimestamp, maxBytes, isForFeed);
+    }
+
+    /** No feed can resume where the history has expired, so the checksum there need not be known. */
+    private CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
+        return gatherHistory(ViewSelection.EMPTY, timestamp - 1, 1, false)
+                .thenApply(page -> page.getFirst().checksum())
+                .exceptionallyCompose(failure -> LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED
+                        ? CompletableFuture.completedFuture(OutputChecksum.UNKNOWN)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<List<CompletedTimestamp>> gatherHistory(
+            ViewSelection selection, long afterTimestamp, int maxBytes, boolean isForFeed) {
 
         long lagMillis = liveOutput.getPublishedTimestamp() - afterTimestamp;
         long hedgeDelayMillis = Math.clamp(lagMillis / 10, MIN_HISTORY_HEDGE_MILLIS, MAX_HISTORY_HEDGE_MILLIS);
@@ -264,7 +286,7 @@ public final class WorkerClient {
 
     private void pollTopology() {
         environment.whenComplete(
-                coordinator.getTopology(topology.version()),
+                coordinator.getTopology(topology.version(), liveOutput.getPublishedSeal()),
                 update -> {
                     adoptTopology(update.topology());
                     environment.getScheduler().schedule(TOPOLOGY_POLL_INTERVAL, this::pollTopology);
@@ -274,10 +296,15 @@ public final class WorkerClient {
 
     private void adoptTopology(@Nullable Topology received) {
         if (received != null && received.version() > topology.version()) {
+            boolean isDiscarded = received.getSeal().discardedTimestamp()
+                    != topology.getSeal().discardedTimestamp();
             topology = received;
+            if (isDiscarded) {
+                discardListener.accept(received.getSeal().discardedTimestamp());
+            }
             Layout serving = received.serving();
             if (serving != null) {
-                liveOutput.setLayout(serving);
+                liveOutput.setLayout(serving, received.getSeal());
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import java.util.List;
 
@@ -10,4 +11,10 @@ import java.util.List;
  * @param blobs everything that a restore needs, {@code manifest} included
  */
 public record CheckpointReport(
-        long generation, int groupIndex, long timestamp, long baseTimestamp, BlobId manifest, List<BlobId> blobs) {}
+        long generation,
+        int groupIndex,
+        long timestamp,
+        long baseTimestamp,
+        BlobId manifest,
+        List<BlobId> blobs,
+        OutputChecksum checksum) {}

@@ -1,5 +1,7 @@
 package dev.lockstep.worker.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a checkpoint starts, and recognizes when every group has saved it. */
@@ -19,8 +22,8 @@ final class CheckpointScheduler {
     /** The flagged record follows the request within this time; a replica that is further has seen it. */
     private static final long FLAG_DELAY_MILLIS = 500;
 
-    /** A checkpoint and the blobs that it needs. */
-    record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs) {}
+    /** A checkpoint, the blobs that it needs, and whether the replicas that keep up have its output checksums. */
+    record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs, boolean isAgreed) {}
 
     private final Clock clock;
     private final WorkerHealth health;
@@ -28,6 +31,7 @@ final class CheckpointScheduler {
     private final Map<Integer, CheckpointReport> reportsByGroup = new TreeMap<>();
     private long requestMillis;
     private long requestTimestamp;
+    private boolean isWaitingForReplicas;
 
     CheckpointScheduler(Clock clock, WorkerHealth health, Duration interval) {
         this.clock = clock;
@@ -49,6 +53,7 @@ final class CheckpointScheduler {
     /** Returns the checkpoint that all groups have saved, if there is a new one and it may be committed. */
     @Nullable
     CompleteCheckpoint takeCompleteCheckpoint(Topology topology, Layout serving) {
+        isWaitingForReplicas = false;
         reportsByGroup.values().removeIf(report -> !isUsable(topology, report));
         List<CheckpointReport> reports = List.copyOf(reportsByGroup.values());
         if (reports.size() < serving.getGroupCount()
@@ -57,12 +62,29 @@ final class CheckpointScheduler {
                                 report.timestamp() != reports.getFirst().timestamp())) {
             return null;
         }
+        isWaitingForReplicas = reports.stream()
+                .anyMatch(report -> getVoters(serving, report)
+                        .anyMatch(replica -> replica.completedTimestamp() < report.timestamp()));
+        if (isWaitingForReplicas) {
+            return null;
+        }
         reportsByGroup.clear();
         List<BlobId> manifests =
                 reports.stream().map(CheckpointReport::manifest).toList();
         return new CompleteCheckpoint(
                 new Checkpoint(reports.getFirst().timestamp(), serving.generation(), manifests),
-                reports.stream().flatMap(report -> report.blobs().stream()).toList());
+                reports.stream().flatMap(report -> report.blobs().stream()).toList(),
+                reports.stream()
+                        .noneMatch(report -> getVoters(serving, report)
+                                .anyMatch(replica ->
+                                        replica.getChecksum(report.timestamp()).contradicts(report.checksum()))));
+    }
+
+    /** Returns the replicas whose agreement {@code report} needs. One that lags may itself be waiting for the checkpoint. */
+    private Stream<ReplicaStatus> getVoters(Layout serving, CheckpointReport report) {
+        return serving.getReplicas(report.groupIndex()).stream()
+                .filter(worker -> health.isKeepingUp(serving, worker))
+                .map(worker -> requireNonNull(health.findReplica(serving, worker)));
     }
 
     /**
@@ -75,6 +97,7 @@ final class CheckpointScheduler {
         // The uploads of many groups are spread over most of an interval, which is extended so that they leave a gap.
         boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= intervalMillis + spreadMillis / 2;
         if (!isDue
+                || isWaitingForReplicas
                 || topology.pending() != null
                 || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {
             return false;

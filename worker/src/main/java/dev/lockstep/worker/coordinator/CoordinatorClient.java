@@ -12,6 +12,7 @@ import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.HistoryHold;
+import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
 import java.util.List;
@@ -31,13 +32,16 @@ public final class CoordinatorClient {
 
     record DrainChange(Address worker, boolean isDraining) {}
 
-    static final RpcType<Long, TopologyUpdate> GET_TOPOLOGY =
-            RpcType.of(350, Lane.LIVE, Long.class, TopologyUpdate.class);
+    record TopologyRequest(long knownVersion, OutputSeal published) {}
+
+    static final RpcType<TopologyRequest, TopologyUpdate> GET_TOPOLOGY =
+            RpcType.of(350, Lane.LIVE, TopologyRequest.class, TopologyUpdate.class);
     static final RpcType<Empty, WorkerClusterStatus> GET_STATUS =
             RpcType.of(351, Lane.LIVE, Empty.class, WorkerClusterStatus.class);
     static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
+    static final RpcType<Long, Empty> DISCARD_OUTPUT = RpcType.of(380, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
     static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);
     static final RpcType<Long, Checkpoint> FIND_REPLAY_BASE = RpcType.of(356, Lane.LIVE, Long.class, Checkpoint.class);
@@ -61,8 +65,14 @@ public final class CoordinatorClient {
         this.sequencers = sequencers;
     }
 
-    public CompletableFuture<TopologyUpdate> getTopology(long knownVersion) {
-        return callLeader(GET_TOPOLOGY, knownVersion);
+    /** Returns the topology if it is newer than {@code knownVersion}, and offers {@code published} as the next seal. */
+    public CompletableFuture<TopologyUpdate> getTopology(long knownVersion, OutputSeal published) {
+        return callLeader(GET_TOPOLOGY, new TopologyRequest(knownVersion, published));
+    }
+
+    /** Invalidates all feed cursors so far, unless that has happened since {@code knownDiscardedTimestamp}. */
+    public CompletableFuture<Empty> discardOutput(long knownDiscardedTimestamp) {
+        return callLeader(DISCARD_OUTPUT, knownDiscardedTimestamp);
     }
 
     public CompletableFuture<WorkerClusterStatus> getClusterStatus() {

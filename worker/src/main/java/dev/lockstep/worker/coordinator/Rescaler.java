@@ -1,11 +1,13 @@
 package dev.lockstep.worker.coordinator;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -33,6 +35,7 @@ final class Rescaler {
     private final WorkerHealth health;
     private final int replicaCount;
     private final LongSupplier catalogTimestampSource;
+    private long verifiedGeneration;
     private long observedGeneration;
     private long observedSinceMillis;
     private long abortedCheckpointTimestamp = -1;
@@ -56,12 +59,13 @@ final class Rescaler {
         }
         if (needsNewerCheckpoint(topology, serving)
                 || pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
+                || contradictsSeal(topology, pending)
                 || getObservedMillis(pending) > PENDING_TIMEOUT_MILLIS) {
             LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
             abortedCheckpointTimestamp = topology.checkpoint().timestamp();
             return topology.withLayouts(serving, null, null);
         }
-        return canTakeOver(pending) ? topology.withLayouts(pending, null, serving) : topology;
+        return canTakeOver(topology, pending) ? topology.withLayouts(pending, null, serving) : topology;
     }
 
     /** Returns whether a rescaling is due, and only a newer checkpoint can let it start. */
@@ -123,8 +127,38 @@ final class Rescaler {
                 .allMatch(group -> group.stream().anyMatch(worker -> health.isKeepingUp(serving, worker)));
     }
 
-    private boolean canTakeOver(Layout pending) {
-        return pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker));
+    private boolean contradictsSeal(Topology topology, Layout pending) {
+        OutputSeal seal = topology.getSeal();
+        OutputChecksum checksum = findChecksum(pending, seal.timestamp());
+        boolean isMismatch = checksum != null && checksum.contradicts(seal.checksum());
+        if (isMismatch) {
+            LOGGER.error("The pending layout has {} at {}", checksum, seal);
+        }
+        return isMismatch;
+    }
+
+    /** Returns the checksum of all groups at {@code timestamp}, or null if one has not reported it. */
+    private @Nullable OutputChecksum findChecksum(Layout layout, long timestamp) {
+        OutputChecksum total = null;
+        for (List<Address> group : layout.groups()) {
+            ReplicaStatus replica = health.findReplica(layout, group.getFirst());
+            OutputChecksum checksum =
+                    replica == null ? null : replica.checksums().get(timestamp);
+            if (checksum == null) {
+                return null;
+            }
+            total = total == null ? checksum : total.addChecksum(checksum);
+        }
+        return total;
+    }
+
+    private boolean canTakeOver(Topology topology, Layout pending) {
+        long sealedTimestamp = topology.getSeal().timestamp();
+        if (sealedTimestamp <= topology.checkpoint().timestamp() || findChecksum(pending, sealedTimestamp) != null) {
+            verifiedGeneration = pending.generation();
+        }
+        return verifiedGeneration == pending.generation()
+                && pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker));
     }
 
     private long getObservedMillis(Layout layout) {

@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
@@ -19,8 +20,10 @@ import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.GroupTree;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OperatorFailure;
+import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +49,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final long SEAL_INTERVAL_MILLIS = 1_000;
     private static final int FORMAT_VERSION = 5;
     private static final StoredCodec<StoredTopology> CODEC = StoredCodec.of(StoredTopology.class);
 
@@ -71,6 +75,7 @@ public final class WorkerCoordinator {
     private final Set<Address> directReporters = new TreeSet<>();
     private Topology topology = Topology.INITIAL;
     private List<Checkpoint> replayBases = List.of(Checkpoint.INITIAL);
+    private OutputSeal reportedSeal = OutputSeal.NONE;
     private boolean isCommitting;
 
     /** Starts the coordinator on the event loop of {@code sequencer}. */
@@ -90,7 +95,12 @@ public final class WorkerCoordinator {
 
     private void registerHandlers() {
         messenger.register(Heartbeats.TYPE, this::handleHeartbeats);
-        registerQuery(CoordinatorClient.GET_TOPOLOGY, version -> TopologyUpdate.forReceiver(topology, version));
+        registerQuery(CoordinatorClient.GET_TOPOLOGY, request -> {
+            if (request.published().timestamp() > reportedSeal.timestamp()) {
+                reportedSeal = request.published();
+            }
+            return TopologyUpdate.forReceiver(topology, request.knownVersion());
+        });
         registerQuery(CoordinatorClient.GET_STATUS, _ -> new StatusBuilder(topology, health).buildStatus());
         registerQuery(
                 CoordinatorClient.FIND_REPLAY_BASE, timestamp -> CheckpointRetention.findBase(replayBases, timestamp));
@@ -106,6 +116,7 @@ public final class WorkerCoordinator {
         registerCommand(
                 CoordinatorClient.RECORD_WITHHELD_SNAPSHOT,
                 (current, snapshot) -> current.withWithheldSnapshot(snapshot.viewIds(), snapshot.timestamp()));
+        registerCommand(CoordinatorClient.DISCARD_OUTPUT, this::discardOutput);
         registerCommand(CoordinatorClient.REPORT_DIVERGENCE, WorkerCoordinator::handleDivergence);
         registerCommand(
                 CoordinatorClient.CHANGE_HOLD, (current, change) -> current.withHold(change.name(), change.hold()));
@@ -169,7 +180,9 @@ public final class WorkerCoordinator {
         }
         Layout serving = topology.serving();
         CompleteCheckpoint complete = serving == null ? null : checkpoints.takeCompleteCheckpoint(topology, serving);
-        if (serving != null && complete != null) {
+        if (complete != null && !complete.isAgreed()) {
+            commitTopology(rollBack(topology, "two replicas disagree at a checkpoint"), () -> {});
+        } else if (serving != null && complete != null) {
             commitCheckpoint(serving, complete);
         } else if (!commands.isEmpty()) {
             executeCommands();
@@ -247,6 +260,26 @@ public final class WorkerCoordinator {
         return next;
     }
 
+    private Topology discardOutput(Topology current, long knownDiscardedTimestamp) {
+        if (current.getSeal().discardedTimestamp() != knownDiscardedTimestamp) {
+            return current;
+        }
+        long timestamp = Math.max(sequencer.getLatestTimestamp(), knownDiscardedTimestamp + 1);
+        LOGGER.error(
+                "A replay contradicts published output; discarding the feed cursors up to timestamp={}", timestamp);
+        return current.withSeal(new OutputSeal(
+                requireNonNull(current.serving()).generation(), timestamp, OutputChecksum.UNKNOWN, timestamp));
+    }
+
+    /** Every commit advances the seal. One for the seal alone reaches all workers, which only a small cluster can afford. */
+    private boolean isSealDue() {
+        Layout serving = topology.serving();
+        OutputSeal seal = topology.getSeal();
+        return serving != null
+                && serving.getGroupCount() <= GroupTree.FAN_OUT
+                && seal.advanceTo(reportedSeal).timestamp() - seal.timestamp() >= SEAL_INTERVAL_MILLIS;
+    }
+
     private static Topology handleDivergence(Topology current, long generation) {
         Layout serving = current.serving();
         return serving != null && serving.generation() == generation
@@ -296,11 +329,12 @@ public final class WorkerCoordinator {
     }
 
     private void commitTopology(Topology next, Runnable successListener) {
-        if (next.equals(topology)) {
+        if (!next.equals(topology)) {
+            LOGGER.info("Committing topology version={}: {}", topology.version() + 1, describeLayouts(next));
+        } else if (!isSealDue()) {
             successListener.run();
             return;
         }
-        LOGGER.info("Committing topology version={}: {}", topology.version() + 1, describeLayouts(next));
         WorkerState state = sequencer.getWorkerState();
         commitState(next, replayBases, state.replayFloorTimestamp(), state.liveBlobs(), isCommitted -> {
             if (isCommitted) {
@@ -316,7 +350,8 @@ public final class WorkerCoordinator {
             List<BlobId> liveBlobs,
             Consumer<Boolean> listener) {
         long version = topology.version() + 1;
-        byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, next.withVersion(version), bases));
+        Topology sealed = next.withVersion(version).withSeal(next.getSeal().advanceTo(reportedSeal));
+        byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, sealed, bases));
         isCommitting = true;
         environment.whenComplete(
                 sequencer.compareAndSetWorkerState(new WorkerState(version, value, replayFloor, liveBlobs)),

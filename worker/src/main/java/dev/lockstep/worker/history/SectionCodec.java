@@ -2,6 +2,7 @@ package dev.lockstep.worker.history;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -19,13 +20,16 @@ import java.util.function.IntPredicate;
  *
  * <pre>
  * header: format version
- *         | count | (timestamp, distance to the previous, active catalog version, errors) ...
+ *         | count | (timestamp, distance to the previous, active catalog version, errors, checksum) ...
  *         | count | (view id, block length) ...
  * blocks: for each view in the header's order: (index of the timestamp, row count, length, rows of all shards) ...
  * </pre>
  */
 final class SectionCodec {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+
+    /** The version without checksums and the causes of failures. */
+    private static final int RELEASED_VERSION = 2;
 
     /** A whole section, which starts with a header of {@code headerBytes}. */
     record EncodedSection(byte[] bytes, int headerBytes) {}
@@ -99,8 +103,8 @@ final class SectionCodec {
 
     static Header decodeHeader(ByteReader reader) {
         int offset = reader.getRemaining();
-        reader.checkVersion("history section", FORMAT_VERSION);
-        List<CompletedTimestamp> timestamps = reader.readList(SectionCodec::readTimestamp);
+        int formatVersion = reader.readVersion("history section", RELEASED_VERSION, FORMAT_VERSION);
+        List<CompletedTimestamp> timestamps = reader.readList(_ -> readTimestamp(reader, formatVersion));
         List<Block> blocks = new ArrayList<>();
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
             blocks.add(new Block(reader.readVarintAsInt(), offset, reader.readVarintAsInt()));
@@ -127,14 +131,20 @@ final class SectionCodec {
         writer.writeVarint(entry.timestamp())
                 .writeVarint(entry.timestamp() - entry.previousTimestamp())
                 .writeVarint(entry.activeCatalogVersion())
-                .writeList(entry.errors(), ViewError::writeTo);
+                .writeList(entry.errors(), ViewError::writeTo)
+                .writeVarint(entry.checksum().scope())
+                .writeLong(entry.checksum().sum());
     }
 
-    private static CompletedTimestamp readTimestamp(ByteReader reader) {
+    private static CompletedTimestamp readTimestamp(ByteReader reader, int formatVersion) {
         long timestamp = reader.readVarint();
         long previousTimestamp = timestamp - reader.readVarint();
         long catalogVersion = reader.readVarint();
-        List<ViewError> errors = reader.readList(ViewError::readFrom);
-        return new CompletedTimestamp(timestamp, previousTimestamp, catalogVersion, 1, 0, 0, new ArrayList<>(), errors);
+        boolean isReleased = formatVersion == RELEASED_VERSION;
+        List<ViewError> errors = reader.readList(isReleased ? ViewError::readWithoutCause : ViewError::readFrom);
+        OutputChecksum checksum =
+                isReleased ? OutputChecksum.UNKNOWN : new OutputChecksum(reader.readVarint(), reader.readLong());
+        return new CompletedTimestamp(
+                timestamp, previousTimestamp, catalogVersion, 1, checksum, 0, new ArrayList<>(), errors);
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.worker.output;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
@@ -13,7 +14,7 @@ import java.util.List;
  *
  * @param previousTimestamp the timestamp that precedes this one in the log, or 0
  * @param backfillProgress the smallest fraction of a running backfill that any shard has done, or 1
- * @param checksum the sum of the shards' checksums, which cover all views; 0 in history
+ * @param checksum covers all views, selected or not, up to this timestamp
  * @param selectionVersion in live output, the deltas include each row that every {@link ViewSelection} of the receiver
  *     has named from this version on; 0 in history
  * @param deltas the selected rows, in any number of entries for each view
@@ -24,7 +25,7 @@ public record CompletedTimestamp(
         long previousTimestamp,
         long activeCatalogVersion,
         double backfillProgress,
-        long checksum,
+        OutputChecksum checksum,
         long selectionVersion,
         List<ViewDelta> deltas,
         List<ViewError> errors) {
@@ -33,7 +34,7 @@ public record CompletedTimestamp(
         CompletedTimestamp first = parts.getFirst();
         long selectionVersion = Long.MAX_VALUE;
         double backfillProgress = 1;
-        long checksum = 0;
+
         List<ViewDelta> deltas = new ArrayList<>();
         List<ViewError> errors = new ArrayList<>();
         for (CompletedTimestamp part : parts) {
@@ -46,7 +47,7 @@ public record CompletedTimestamp(
                     part.activeCatalogVersion);
             selectionVersion = Math.min(selectionVersion, part.selectionVersion);
             backfillProgress = Math.min(backfillProgress, part.backfillProgress);
-            checksum += part.checksum;
+
             deltas.addAll(part.deltas);
             errors.addAll(part.errors);
         }
@@ -55,7 +56,10 @@ public record CompletedTimestamp(
                 first.previousTimestamp,
                 first.activeCatalogVersion,
                 backfillProgress,
-                checksum,
+                parts.stream()
+                        .map(CompletedTimestamp::checksum)
+                        .reduce(OutputChecksum::addChecksum)
+                        .orElseThrow(),
                 selectionVersion,
                 deltas,
                 ViewError.combine(errors));
@@ -69,7 +73,10 @@ public record CompletedTimestamp(
                 previousTimestamp,
                 first.activeCatalogVersion(),
                 outputs.stream().mapToDouble(StepOutput::backfillProgress).min().orElseThrow(),
-                outputs.stream().mapToLong(StepOutput::getChecksum).sum(),
+                outputs.stream()
+                        .map(StepOutput::checksum)
+                        .reduce(OutputChecksum::addChecksum)
+                        .orElseThrow(),
                 Long.MAX_VALUE,
                 outputs.stream().flatMap(output -> output.deltas().stream()).toList(),
                 ViewError.combine(outputs.stream()

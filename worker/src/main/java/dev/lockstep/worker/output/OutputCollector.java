@@ -2,6 +2,7 @@ package dev.lockstep.worker.output;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.topology.GroupRange;
@@ -43,7 +44,7 @@ public final class OutputCollector {
     private final Consumer<CompletedTimestamp> receiver;
     private final Runnable divergenceListener;
     private final TreeMap<Long, Map<Integer, CompletedTimestamp>> incompleteParts = new TreeMap<>();
-    private final TreeMap<Long, Map<Integer, Long>> checksums = new TreeMap<>();
+    private final TreeMap<Long, Map<Integer, OutputChecksum>> checksums = new TreeMap<>();
     private final Map<Integer, Address> deltaSendersByHead = new HashMap<>();
     private @Nullable Layout layout;
     private ViewSelection selection = ViewSelection.EMPTY;
@@ -172,13 +173,13 @@ public final class OutputCollector {
     }
 
     private void compareChecksum(int headGroup, CompletedTimestamp part) {
-        Long expected = checksums
+        OutputChecksum expected = checksums
                 .computeIfAbsent(part.timestamp(), _ -> new HashMap<>())
                 .putIfAbsent(headGroup, part.checksum());
         if (checksums.size() > MAX_COMPARED_COUNT) {
             checksums.pollFirstEntry();
         }
-        if (expected != null && expected != part.checksum() && !hasDiverged) {
+        if (expected != null && expected.contradicts(part.checksum()) && !hasDiverged) {
             LOGGER.error(
                     "Replicas of group={} disagree at timestamp={}: checksums {} and {}. Publication stops until the"
                             + " workers have replayed the log.",

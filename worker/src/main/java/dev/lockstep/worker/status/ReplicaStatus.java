@@ -1,6 +1,8 @@
 package dev.lockstep.worker.status;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.worker.topology.OperatorFailure;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
  * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
  * @param operatorFailure the operator that exhausted the heap, if that is why the replica is stale
+ * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
  */
 public record ReplicaStatus(
         long generation,
@@ -23,7 +26,13 @@ public record ReplicaStatus(
         long checkpointTimestamp,
         boolean isWritingCheckpoint,
         long catalogChangeTimestamp,
-        @Nullable OperatorFailure operatorFailure) {
+        @Nullable OperatorFailure operatorFailure,
+        Map<Long, OutputChecksum> checksums) {
+
+    public OutputChecksum getChecksum(long timestamp) {
+        return checksums.getOrDefault(timestamp, OutputChecksum.UNKNOWN);
+    }
+
     /** A replica goes from restoring to running, and from either to stale. A stale replica is replaced by a new one. */
     public enum Phase {
         /** Loading a checkpoint. */

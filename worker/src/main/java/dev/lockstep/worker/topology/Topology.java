@@ -1,6 +1,7 @@
 package dev.lockstep.worker.topology;
 
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param operatorFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
  * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
  *     new one and has not caught up yet
+ * @param seal null until a gateway has reported its frontier
  */
 public record Topology(
         long version,
@@ -34,9 +36,20 @@ public record Topology(
         Set<Address> drainingWorkers,
         WithheldSnapshots withheldSnapshots,
         List<OperatorFailure> operatorFailures,
-        boolean isCheckpointAwaited) {
+        boolean isCheckpointAwaited,
+        @Tag(11) @Nullable OutputSeal seal) {
     public static final Topology INITIAL = new Topology(
-            0, null, null, null, Checkpoint.INITIAL, Map.of(), Set.of(), WithheldSnapshots.NONE, List.of(), false);
+            0,
+            null,
+            null,
+            null,
+            Checkpoint.INITIAL,
+            Map.of(),
+            Set.of(),
+            WithheldSnapshots.NONE,
+            List.of(),
+            false,
+            null);
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
@@ -45,6 +58,14 @@ public record Topology(
 
     public boolean isServing(long generation) {
         return serving != null && serving.generation() == generation;
+    }
+
+    public OutputSeal getSeal() {
+        return Objects.requireNonNullElse(seal, OutputSeal.NONE);
+    }
+
+    public Topology withSeal(OutputSeal newSeal) {
+        return copyWith(draft -> draft.seal = newSeal);
     }
 
     public Topology withVersion(long newVersion) {
@@ -103,7 +124,8 @@ public record Topology(
                 draft.drainingWorkers,
                 draft.withheldSnapshots,
                 List.copyOf(draft.operatorFailures),
-                draft.isCheckpointAwaited);
+                draft.isCheckpointAwaited,
+                draft.seal);
     }
 
     /** A mutable copy of the components. */
@@ -121,6 +143,9 @@ public record Topology(
 
         @Nullable
         Layout retiring = retiring();
+
+        @Nullable
+        OutputSeal seal = seal();
 
         Checkpoint checkpoint = checkpoint();
         WithheldSnapshots withheldSnapshots = withheldSnapshots();

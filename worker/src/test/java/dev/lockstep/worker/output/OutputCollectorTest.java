@@ -2,6 +2,7 @@ package dev.lockstep.worker.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
@@ -89,6 +90,7 @@ class OutputCollectorTest {
 
     private static CompletedTimestamp createPart(long timestamp, long checksum, long selectionVersion) {
         List<ViewDelta> deltas = List.of(new ViewDelta(1, 1, 0, new byte[1]));
-        return new CompletedTimestamp(timestamp, timestamp - 1, 1, 1, checksum, selectionVersion, deltas, List.of());
+        return new CompletedTimestamp(
+                timestamp, timestamp - 1, 1, 1, new OutputChecksum(1, checksum), selectionVersion, deltas, List.of());
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.worker.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
@@ -74,7 +75,7 @@ class OutputPublisherTest {
 
     private static void publishOutput(OutputPublisher publisher, long timestamp) {
         List<ViewDelta> deltas = List.of(new ViewDelta(1, 1, 0, new byte[100_000]));
-        publisher.publishOutput(
-                new CompletedTimestamp(timestamp, timestamp - 1, 1, 1, 0, Long.MAX_VALUE, deltas, List.of()));
+        publisher.publishOutput(new CompletedTimestamp(
+                timestamp, timestamp - 1, 1, 1, OutputChecksum.UNKNOWN, Long.MAX_VALUE, deltas, List.of()));
     }
 }

@@ -7,6 +7,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -158,7 +159,8 @@ class SharedTreeTest {
         ByteWriter writer = new ByteWriter();
         new DeltaCodec().encode(rows, new ValuePool(), writer);
         List<ViewDelta> deltas = List.of(new ViewDelta(VIEW_ID, KEY_COUNT, 0, writer.toByteArray()));
-        return new CompletedTimestamp(timestamp, timestamp - 1, 1, 1, 0, Long.MAX_VALUE, deltas, List.of());
+        return new CompletedTimestamp(
+                timestamp, timestamp - 1, 1, 1, OutputChecksum.UNKNOWN, Long.MAX_VALUE, deltas, List.of());
     }
 
     private static List<Long> listKeys(CompletedTimestamp output) {

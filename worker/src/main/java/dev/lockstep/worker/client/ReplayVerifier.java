@@ -1,0 +1,139 @@
+package dev.lockstep.worker.client;
+
+import com.google.common.collect.EvictingQueue;
+import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.worker.topology.OutputSeal;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds back the output of a new generation until its history has reproduced both the {@link OutputSeal} and the last
+ * timestamp that this gateway published. After a mismatch it holds it until the cluster has discarded the old output.
+ */
+final class ReplayVerifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplayVerifier.class);
+    private static final int MAX_HELD_COUNT = 64;
+
+    private enum State {
+        UNVERIFIED,
+        VERIFYING,
+        CONTRADICTED,
+        VERIFIED
+    }
+
+    private final Environment environment;
+    private final CoordinatorClient coordinator;
+    private final LongFunction<CompletableFuture<OutputChecksum>> historyReader;
+    private final Consumer<CompletedTimestamp> receiver;
+    private final Queue<CompletedTimestamp> held = EvictingQueue.create(MAX_HELD_COUNT);
+    private State state = State.UNVERIFIED;
+    private long generation;
+    private OutputSeal sealed = OutputSeal.NONE;
+    private OutputSeal published = OutputSeal.NONE;
+
+    /** {@code historyReader} returns the serving generation's checksum at a timestamp. */
+    ReplayVerifier(
+            Environment environment,
+            CoordinatorClient coordinator,
+            LongFunction<CompletableFuture<OutputChecksum>> historyReader,
+            Consumer<CompletedTimestamp> receiver) {
+        this.environment = environment;
+        this.coordinator = coordinator;
+        this.historyReader = historyReader;
+        this.receiver = receiver;
+    }
+
+    /** Returns this gateway's frontier, for the coordinator to seal. */
+    OutputSeal getPublishedSeal() {
+        return published;
+    }
+
+    void updateTopology(long servingGeneration, OutputSeal seal) {
+        boolean isDiscarded = seal.discardedTimestamp() != sealed.discardedTimestamp();
+        if (isDiscarded) {
+            published = OutputSeal.NONE;
+        }
+        if (isDiscarded || servingGeneration != generation) {
+            state = State.UNVERIFIED;
+            held.clear();
+        }
+        generation = servingGeneration;
+        sealed = seal;
+    }
+
+    /** Accepts the serving generation's next output. Output that precedes an unverified seal is skipped. */
+    void acceptOutput(CompletedTimestamp output) {
+        if (state == State.VERIFIED) {
+            publishOutput(output);
+        } else if (state == State.CONTRADICTED) {
+            held.clear();
+        } else if (output.timestamp() >= sealed.timestamp()) {
+            held.add(output);
+            if (state == State.UNVERIFIED) {
+                verifyGeneration();
+            }
+        }
+    }
+
+    private void verifyGeneration() {
+        state = State.VERIFYING;
+        long verifiedGeneration = generation;
+        long discardedTimestamp = sealed.discardedTimestamp();
+        List<CompletableFuture<Boolean>> mismatches = Stream.of(sealed, published)
+                .filter(seal -> seal.checksum().isKnown() && seal.generation() != generation)
+                .map(seal -> historyReader.apply(seal.timestamp()).thenApply(seal.checksum()::contradicts))
+                .toList();
+        Consumer<State> transition = next -> {
+            if (generation == verifiedGeneration && sealed.discardedTimestamp() == discardedTimestamp) {
+                enterState(next);
+            }
+        };
+        environment.whenComplete(
+                Futures.collectAll(mismatches),
+                results -> transition.accept(results.contains(true) ? State.CONTRADICTED : State.VERIFIED),
+                _ -> transition.accept(State.UNVERIFIED));
+    }
+
+    private void enterState(State next) {
+        state = next;
+        if (state == State.CONTRADICTED) {
+            LOGGER.error(
+                    "The output of generation={} contradicts {} or {}; all feeds must take a new snapshot",
+                    generation,
+                    sealed,
+                    published);
+            environment
+                    .getMetrics()
+                    .counter("lockstep.worker.replay.mismatches")
+                    .increment();
+            reportMismatch();
+        }
+        while (state == State.VERIFIED && !held.isEmpty()) {
+            publishOutput(held.remove());
+        }
+    }
+
+    private void reportMismatch() {
+        if (state == State.CONTRADICTED) {
+            environment.whenComplete(
+                    coordinator.discardOutput(sealed.discardedTimestamp()), _ -> {}, _ -> reportMismatch());
+        }
+    }
+
+    private void publishOutput(CompletedTimestamp output) {
+        if (output.checksum().isKnown()) {
+            published = new OutputSeal(generation, output.timestamp(), output.checksum(), sealed.discardedTimestamp());
+        }
+        receiver.accept(output);
+    }
+}
