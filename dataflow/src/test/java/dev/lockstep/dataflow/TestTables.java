@@ -10,8 +10,8 @@ import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.ViewGroups;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -50,7 +50,7 @@ final class TestTables {
     static Catalog createCatalog(Catalog previous, PhysicalPlan plan) {
         Catalog.Builder catalog = previous.buildNextVersion();
         TABLES.forEach(table -> catalog.putRelation(CatalogTable.of(table)));
-        return catalog.build().withPhysicalPlan(PhysicalPlanCodec.encode(plan));
+        return catalog.build().withPhysicalPlan(plan, ViewGroups.EMPTY);
     }
 
     List<List<@Nullable Object>> getRows(int tableId) {

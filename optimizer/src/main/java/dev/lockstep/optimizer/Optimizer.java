@@ -1,6 +1,9 @@
 package dev.lockstep.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -14,10 +17,11 @@ import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.optimizer.rewrite.Normalizer;
 import dev.lockstep.optimizer.rewrite.ViewFamily;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.ViewGroup;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
-import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -35,28 +39,40 @@ public final class Optimizer {
 
     private Optimizer() {}
 
-    /** Returns {@code catalog} with the physical plan of its materialized views. */
+    /**
+     * Returns {@code catalog} with the physical plan of its materialized views, or throws FEATURE_NOT_SUPPORTED. Only the
+     * groups of the views that have changed since its last plan are planned again; see {@link ViewGrouping}.
+     */
     public static Catalog attachPlan(Catalog catalog) {
-        return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(optimize(catalog)));
+        return attachPlan(catalog, EnumSet.allOf(Rule.class));
     }
 
-    /** Returns the one dataflow that maintains all materialized views, or throws FEATURE_NOT_SUPPORTED. */
-    public static PhysicalPlan optimize(Catalog catalog) {
-        return optimize(catalog, EnumSet.allOf(Rule.class));
+    /** Plans with only the given optional rules. */
+    public static Catalog attachPlan(Catalog catalog, Set<Rule> rules) {
+        List<Integer> changedViewIds = catalog.listUnplannedViewIds();
+        ViewGrouping grouping = new ViewGrouping(catalog, changedViewIds);
+        List<Integer> replacedViewIds = new ArrayList<>(changedViewIds);
+        PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+        return refuseDeepRecursion(() -> {
+            for (ViewGroup group : grouping.listChangedGroups()) {
+                replacedViewIds.addAll(group.viewIds());
+                planViews(catalog, group.viewIds(), rules, builder);
+            }
+            return catalog.withPhysicalPlan(
+                    catalog.getPhysicalPlan().replaceSinks(replacedViewIds, builder.build()), grouping.getGroups());
+        });
     }
 
-    /** Optimizes with only the given optional rules. */
-    public static PhysicalPlan optimize(Catalog catalog, Set<Rule> rules) {
-        return refuseDeepRecursion(() -> planViews(catalog, rules));
-    }
-
-    private static PhysicalPlan planViews(Catalog catalog, Set<Rule> rules) {
+    /** Adds the operators of one group to {@code builder}. A view of another group is planned without a sink. */
+    private static void planViews(
+            Catalog catalog, List<Integer> viewIds, Set<Rule> rules, PhysicalPlanBuilder builder) {
         Relations relations = new Relations();
-        Map<Integer, Relation> definitions = ViewDefinitions.normalize(catalog, relations, rules);
+        Map<Integer, Relation> allDefinitions = ViewDefinitions.normalize(catalog, viewIds, relations, rules);
+        Map<Integer, Relation> definitions = Maps.toMap(viewIds, id -> requireNonNull(allDefinitions.get(id)));
         List<ViewFamily> families = rules.contains(Rule.MERGE_FAMILIES)
                 ? ViewFamily.group(definitions, relations)
                 : Scalars.mapAll(definitions.entrySet(), view -> ViewFamily.of(view.getKey(), view.getValue()));
-        return PlanLowering.lower(families, relations, rules);
+        PlanLowering.lower(families, relations, rules, builder);
     }
 
     /** Plans an ad hoc query in which {@code now()} is {@code timestamp}, in milliseconds since the epoch. */
@@ -75,9 +91,9 @@ public final class Optimizer {
         Relations relations = new Relations();
         QueryScans scans = new QueryScans(catalog, relations);
         Relation result = Normalizer.normalize(bound, relations, scans, QUERY_RULES);
-        return new QueryPlan(
-                PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), relations, QUERY_RULES),
-                scans.getScans());
+        PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+        PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), relations, QUERY_RULES, builder);
+        return new QueryPlan(builder.build(), scans.getScans());
     }
 
     /** Planning recurses through views on views, whose total depth no limit on one statement bounds. It has no side effects. */

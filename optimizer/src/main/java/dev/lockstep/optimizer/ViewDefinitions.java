@@ -9,11 +9,14 @@ import dev.lockstep.optimizer.rewrite.Normalizer;
 import dev.lockstep.optimizer.rewrite.StoredRelations;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
-import java.util.Comparator;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Normalizes the materialized views of a catalog, each after the views that it reads. */
 final class ViewDefinitions implements StoredRelations {
@@ -26,13 +29,26 @@ final class ViewDefinitions implements StoredRelations {
         this.relations = relations;
     }
 
-    /** Returns the definition of each materialized view, in ascending order of id. */
-    static Map<Integer, Relation> normalize(Catalog catalog, Relations relations, Set<Rule> rules) {
+    /** Returns {@code viewIds} and the ids of the tables and materialized views that they read, directly or not. */
+    static NavigableSet<Integer> listDependencies(Catalog catalog, Collection<Integer> viewIds) {
+        NavigableSet<Integer> relationIds = new TreeSet<>(viewIds);
+        for (Integer id = relationIds.floor(Integer.MAX_VALUE); id != null; id = relationIds.lower(id)) {
+            if (catalog.getRelation(id) instanceof CatalogView view) {
+                relationIds.addAll(LogicalPlans.getScannedRelationIds(view.plan()));
+            }
+        }
+        return relationIds;
+    }
+
+    /** Returns the definitions of {@code viewIds} and of the views that they read, in ascending order of id. */
+    static Map<Integer, Relation> normalize(
+            Catalog catalog, List<Integer> viewIds, Relations relations, Set<Rule> rules) {
         ViewDefinitions views = new ViewDefinitions(catalog, relations);
-        catalog.getMaterializedViews().stream()
-                .sorted(Comparator.comparingInt(CatalogView::id))
-                .forEach(view ->
-                        views.definitions.put(view.id(), Normalizer.normalize(view.plan(), relations, views, rules)));
+        for (int id : listDependencies(catalog, viewIds)) {
+            if (catalog.getRelation(id) instanceof CatalogView view) {
+                views.definitions.put(id, Normalizer.normalize(view.plan(), relations, views, rules));
+            }
+        }
         return views.definitions;
     }
 

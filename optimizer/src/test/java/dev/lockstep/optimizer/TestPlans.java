@@ -28,8 +28,12 @@ final class TestPlans {
         for (int index = 0; index < viewQueries.length; index++) {
             script.append("CREATE MATERIALIZED VIEW v%d AS %s;".formatted(index, viewQueries[index]));
         }
-        Catalog catalog = Catalog.EMPTY;
-        for (ParsedStatement parsed : SqlParser.parse(script.toString())) {
+        return applyScript(Catalog.EMPTY, script.toString());
+    }
+
+    static Catalog applyScript(Catalog base, String script) {
+        Catalog catalog = base;
+        for (ParsedStatement parsed : SqlParser.parse(script)) {
             catalog = ((Statement.ChangeCatalog)
                             Binder.bind(catalog, parsed, List.of()).statement())
                     .catalog();
@@ -39,7 +43,7 @@ final class TestPlans {
 
     /** Plans the views v0, v1 and so on. */
     static PhysicalPlan planViews(String... viewQueries) {
-        return Optimizer.optimize(createCatalog(viewQueries));
+        return Optimizer.attachPlan(createCatalog(viewQueries)).getPhysicalPlan();
     }
 
     static QueryPlan planQuery(String query) {

@@ -12,10 +12,10 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.optimizer.explain.PlanPrinter;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -271,17 +271,17 @@ class ViewPlanningTest {
             "SELECT store_id, min(amount), count(DISTINCT buyer_id) FROM sales WHERE sold_at < now() GROUP BY 1",
             "SELECT lag(amount) OVER (ORDER BY sold_at) FROM sales UNION ALL SELECT 1.5 ORDER BY 1 LIMIT 3"
         };
-        PhysicalPlan plan = planViews(queries);
+        Catalog catalog = Optimizer.attachPlan(TestPlans.createCatalog(queries));
 
-        assertThat(PhysicalPlanCodec.decode(PhysicalPlanCodec.encode(plan)))
-                .isEqualTo(plan)
+        assertThat(CatalogCodec.decode(CatalogCodec.encode(catalog)).getPhysicalPlan())
+                .isEqualTo(catalog.getPhysicalPlan())
                 .isEqualTo(planViews(queries));
     }
 
     @Test
     void explainsExchangesSharingAndStateSize() {
         Catalog catalog = TestPlans.createCatalog(createFamily(5));
-        PhysicalPlan plan = Optimizer.optimize(catalog);
+        PhysicalPlan plan = Optimizer.attachPlan(catalog).getPhysicalPlan();
         Map<String, Long> stateBytes =
                 Map.of(findNodes(plan, Operator.Aggregate.class).getFirst().fingerprint(), 3L << 19);
 

@@ -6,7 +6,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -101,10 +100,9 @@ final class ErrorIsolationTest {
         createViews(queries);
         try (EmbeddedBackend reference = new EmbeddedBackend(1)) {
             Catalog catalog = backend.getCachedCatalog();
-            reference.runStep(
-                    1,
-                    List.of(),
-                    catalog.withPhysicalPlan(PhysicalPlanCodec.encode(Optimizer.optimize(catalog, Set.of()))));
+            Catalog.Builder unplanned = reference.getCachedCatalog().buildNextVersion();
+            catalog.getRelations().forEach(unplanned::putRelation);
+            reference.runStep(1, List.of(), Optimizer.attachPlan(unplanned.build(), Set.of()));
             SqlSession referenceSession = reference.openSession();
             insertRows(referenceSession);
             for (int round = 0; round < 12; round++) {

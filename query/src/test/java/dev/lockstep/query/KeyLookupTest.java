@@ -24,7 +24,6 @@ import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +65,7 @@ class KeyLookupTest {
         changeRows();
         long timestamp = backend.getTimestamp();
         Catalog catalog = backend.getCachedCatalog();
-        PhysicalPlan plan = PhysicalPlanCodec.decode(catalog.getPhysicalPlan());
+        PhysicalPlan plan = catalog.getPhysicalPlan();
         List<List<long[]>> scans = catalog.getRelations().stream()
                 .map(relation -> readRows(engine.getShards(), createRequest(relation, timestamp, Expressions.TRUE)))
                 .toList();

@@ -6,7 +6,6 @@ import dev.lockstep.optimizer.explain.PlanPrinter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +26,7 @@ record OperatorProfile(Map<String, List<OperatorStatistics>> operators) {
 
     /** Prints each operator's cost per transaction since {@code start}, in the order of the plan. */
     void print(OperatorProfile start, Catalog catalog, long transactionCount, PrintStream log) {
-        PhysicalPlan plan = PhysicalPlanCodec.decode(catalog.getPhysicalPlan());
+        PhysicalPlan plan = catalog.getPhysicalPlan();
         List<String> descriptions = PlanPrinter.printDataflow(plan, catalog, Map.of());
         Map<String, Double> nanosByKind = new TreeMap<>();
         log.println("  ns/tx busiest  rows/tx state MiB  operator");

@@ -7,7 +7,6 @@ import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
@@ -27,7 +26,7 @@ public final class WorkloadCatalog {
             catalog = applyDefinition(catalog, parsed);
         }
         Set<Rule> rules = Sets.complementOf(disabledRules, Rule.class);
-        return catalog.withPhysicalPlan(PhysicalPlanCodec.encode(Optimizer.optimize(catalog, rules)));
+        return Optimizer.attachPlan(catalog, rules);
     }
 
     /** Returns the tables of the workload's schema, whose ids are not those of any cluster. */

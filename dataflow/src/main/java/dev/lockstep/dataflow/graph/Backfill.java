@@ -9,13 +9,13 @@ import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -34,22 +34,15 @@ final class Backfill {
     private final List<AggregateSource> aggregateSources = new ArrayList<>();
     private final Map<Integer, TableSource> tableSources = new HashMap<>();
 
-    /** @param existing the active operators by fingerprint */
-    Backfill(
-            PhysicalPlan plan,
-            Map<String, StreamOperator> existing,
-            OperatorFactory factory,
-            BaseTables tables,
-            Scratch scratch) {
+    Backfill(PlanChange change, OperatorFactory factory, BaseTables tables, Scratch scratch) {
         this.scratch = scratch;
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         Set<Integer> gateIds = new HashSet<>();
-        BitSet neededIds = new BitSet();
-        for (PhysicalNode node : plan.nodes().reversed()) {
-            StreamOperator original = existing.get(node.fingerprint());
-            if (original != null && !neededIds.get(node.id())) {
-                continue;
-            }
+        PhysicalPlan plan = change.getPlan();
+        NavigableSet<Integer> neededIds = change.listNewNodeIds();
+        while (!neededIds.isEmpty()) {
+            PhysicalNode node = plan.getNode(neededIds.removeLast());
+            StreamOperator original = change.findActiveOperator(node);
             String stateName = (original == null ? "" : DUPLICATE_PREFIX) + node.fingerprint();
             if (original instanceof AggregateOperator aggregate) {
                 aggregateSources.add(new AggregateSource(aggregate, factory.createContext(plan, node, stateName)));
@@ -57,7 +50,7 @@ final class Backfill {
                 gateIds.add(node.id());
             } else {
                 operators.put(node.id(), factory.createOperator(plan, node, stateName));
-                Graph.getConnectedInputs(node).forEach(neededIds::set);
+                neededIds.addAll(Graph.getConnectedInputs(node));
             }
         }
         graph = new Graph(plan, operators, gateIds, true);

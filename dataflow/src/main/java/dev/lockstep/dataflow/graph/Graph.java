@@ -2,7 +2,9 @@ package dev.lockstep.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.join.LookupJoin;
@@ -15,36 +17,42 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
-/** The connected operators of a plan, or of the part of one that is being backfilled. */
+/**
+ * The connected operators of a plan, or of the part of one that is being backfilled. Between timestamps, nodes are added and
+ * removed in time proportional to their number.
+ */
 public final class Graph {
     /** The number of graphs that a shard runs at once; their exchanges have different channels. */
     private static final int GRAPH_COUNT = 2;
 
-    private final PhysicalPlan plan;
-    private final NavigableMap<Integer, StreamOperator> operators;
+    private final NavigableMap<Integer, Vertex> vertices = new TreeMap<>();
     private final Map<Integer, TableFeed> feeds = new TreeMap<>();
-    private final List<List<StreamOperator>> operatorsByStage = new ArrayList<>();
-    private final List<List<ExchangeOperator>> sendersByStage = new ArrayList<>();
-    private final Int2ObjectMap<ExchangeOperator> exchangesByChannel = new Int2ObjectOpenHashMap<>();
-    private final List<SinkOperator> sinks = new ArrayList<>();
-    private final List<StreamOperator> statefulOperators = new ArrayList<>();
+    private final SortedMultiset<Integer> stages = TreeMultiset.create(List.of(PhysicalNode.SOURCE_STAGE));
+    private final Int2ObjectMap<Vertex> exchangesByChannel = new Int2ObjectOpenHashMap<>();
+    private final NavigableMap<Integer, SinkOperator> sinks = new TreeMap<>();
+    private final Map<Integer, StreamOperator> statefulOperators = new LinkedHashMap<>();
     private final Set<Integer> sourceIds;
+    private final boolean isBackfill;
+    private final FlushQueue queue = new FlushQueue();
 
-    /** The operators with no exchange downstream, for whose output no other shard waits. */
-    private final Set<StreamOperator> deferrableOperators = Sets.newIdentityHashSet();
+    /** The vertices that are flushed at every timestamp: those that read the clock, and all of a backfill. */
+    private final Set<Vertex> clockedVertices = new LinkedHashSet<>();
 
-    private final Deque<StreamOperator> deferredOperators = new ArrayDeque<>();
+    /** The vertices that the next timestamp flushes, because an operator may have output before its first input. */
+    private final Set<Vertex> newVertices = new LinkedHashSet<>();
+
+    private PhysicalPlan plan;
 
     /**
      * Connects operators, replacing their earlier connections.
@@ -58,23 +66,9 @@ public final class Graph {
             Set<Integer> sourceIds,
             boolean isBackfill) {
         this.plan = plan;
-        this.operators = operators;
         this.sourceIds = sourceIds;
-        for (int stage = 0; stage < plan.getStageCount(); stage++) {
-            operatorsByStage.add(new ArrayList<>());
-            sendersByStage.add(new ArrayList<>());
-        }
-        operators.values().forEach(operator -> operator.getConsumers().clear());
-        operators.forEach((id, operator) -> connectInputs(plan.nodes().get(id), operator));
-        operators.forEach((id, operator) -> registerOperator(plan.nodes().get(id), operator, isBackfill));
-        for (StreamOperator operator : operators.reversed().values()) {
-            if (operator.getConsumers().stream()
-                    .map(StreamOperator.Edge::operator)
-                    .allMatch(consumer ->
-                            deferrableOperators.contains(consumer) && !(consumer instanceof ExchangeOperator))) {
-                deferrableOperators.add(operator);
-            }
-        }
+        this.isBackfill = isBackfill;
+        changePlan(plan, List.of(), operators);
     }
 
     /** Returns the nodes whose output an operator receives from its graph, which leaves out a probed base table. */
@@ -86,44 +80,97 @@ public final class Graph {
         return node.operator() instanceof Operator.Join join && join.rightAccess() == Operator.RightAccess.TABLE;
     }
 
-    private void connectInputs(PhysicalNode node, StreamOperator operator) {
-        List<Integer> inputs = getInputIds(node.id());
-        for (int index = 0; index < inputs.size(); index++) {
-            getOperator(inputs.get(index)).getConsumers().add(new StreamOperator.Edge(operator, index));
-            if (getOperator(inputs.get(index)).hasFailed()) {
-                operator.fail();
-            }
+    /**
+     * Changes to {@code newPlan}. Consumers stay in topological order, so every added id must exceed every remaining one.
+     *
+     * @param removedIds in ascending order
+     */
+    void changePlan(
+            PhysicalPlan newPlan, List<Integer> removedIds, NavigableMap<Integer, StreamOperator> addedOperators) {
+        Set<Vertex> affected = new LinkedHashSet<>();
+        removedIds.reversed().forEach(id -> affected.addAll(removeVertex(id).inputs));
+        plan = newPlan;
+        addedOperators.forEach((id, operator) -> {
+            Vertex vertex = addVertex(plan.getNode(id), operator);
+            affected.add(vertex);
+            affected.addAll(vertex.inputs);
+        });
+        affected.removeIf(vertex -> !vertex.equals(vertices.get(vertex.node.id())));
+        affected.forEach(this::adaptToConsumers);
+    }
+
+    private Vertex addVertex(PhysicalNode node, StreamOperator operator) {
+        Vertex vertex = new Vertex(
+                node,
+                operator,
+                getInputIds(node.id()).stream().map(this::getVertex).toList());
+        List<StreamOperator> inputs =
+                vertex.inputs.stream().map(input -> input.operator).toList();
+        vertices.put(node.id(), vertex);
+        stages.add(node.stage());
+        (isBackfill || node.operator() instanceof Operator.TemporalFilter ? clockedVertices : newVertices).add(vertex);
+        if (inputs.stream().anyMatch(StreamOperator::hasFailed)) {
+            operator.fail();
+        }
+        if (!operator.getContext().getTables().isEmpty()) {
+            statefulOperators.put(node.id(), operator);
+        }
+        if (probesTable(node)) {
+            Operator.Scan scan = (Operator.Scan) plan.getInput(node, 1).operator();
+            getFeed(scan.tableId()).addJoin(vertex, scan);
         }
         if (operator instanceof LookupJoin join) {
             PhysicalNode left = plan.getInput(node, 0);
             int leftSourceId =
                     left.operator() instanceof Operator.Combine ? left.inputs().getFirst() : left.id();
-            join.connectInputs(inputs.stream().map(this::getOperator).toList(), getOperator(leftSourceId));
+            join.connectInputs(inputs, getOperator(leftSourceId));
+        } else if (operator instanceof ExchangeOperator exchange) {
+            exchange.setChannel(getChannel(node.id()));
+            exchangesByChannel.put(getChannel(node.id()), vertex);
+        } else if (operator instanceof SinkOperator sink) {
+            sinks.put(node.id(), sink);
         }
-        if (probesTable(node)) {
-            Operator.Scan scan = (Operator.Scan) plan.getInput(node, 1).operator();
-            getFeed(scan.tableId()).addJoin(operator, scan);
+        return vertex;
+    }
+
+    private Vertex removeVertex(int nodeId) {
+        Vertex vertex = requireNonNull(vertices.remove(nodeId));
+        vertex.disconnectInputs();
+        stages.remove(vertex.node.stage());
+        clockedVertices.remove(vertex);
+        newVertices.remove(vertex);
+        statefulOperators.remove(nodeId);
+        exchangesByChannel.remove(getChannel(nodeId));
+        sinks.remove(nodeId);
+        unsubscribeFromTable(vertex);
+        return vertex;
+    }
+
+    /** Applies the settings that depend on an operator's consumers. */
+    private void adaptToConsumers(Vertex vertex) {
+        if (vertex.node.operator() instanceof Operator.Scan scan) {
+            if (vertex.consumers.isEmpty()) {
+                unsubscribeFromTable(vertex);
+            } else {
+                getFeed(scan.tableId()).addScan(vertex, scan);
+            }
+        } else if (vertex.operator instanceof CombineOperator combine) {
+            combine.setHashed(((Operator.Combine) vertex.node.operator()).hashed() && !feedsOnlyAggregate(combine));
+        } else if (vertex.isExchange()) {
+            vertex.inputs.forEach(this::adaptToConsumers);
         }
     }
 
-    private void registerOperator(PhysicalNode node, StreamOperator operator, boolean isBackfill) {
-        operatorsByStage.get(node.stage()).add(operator);
-        if (!operator.getContext().getTables().isEmpty()) {
-            statefulOperators.add(operator);
+    private void unsubscribeFromTable(Vertex vertex) {
+        PhysicalNode source = probesTable(vertex.node) ? plan.getInput(vertex.node, 1) : vertex.node;
+        if (source.operator() instanceof Operator.Scan scan
+                && !getFeed(scan.tableId()).removeSubscriber(vertex)) {
+            feeds.remove(scan.tableId());
         }
-        if (node.operator() instanceof Operator.Scan scan
-                && !operator.getConsumers().isEmpty()) {
-            getFeed(scan.tableId()).addScan(operator, scan);
-        } else if (operator instanceof ExchangeOperator exchange) {
-            int channel = Section.FIRST_EXCHANGE + GRAPH_COUNT * node.id() + (isBackfill ? 1 : 0);
-            exchange.setChannel(channel);
-            exchangesByChannel.put(channel, exchange);
-            sendersByStage.get(node.stage() - 1).add(exchange);
-        } else if (operator instanceof CombineOperator combine) {
-            combine.setHashed(((Operator.Combine) node.operator()).hashed() && !feedsOnlyAggregate(operator));
-        } else if (operator instanceof SinkOperator sink) {
-            sinks.add(sink);
-        }
+    }
+
+    private int getChannel(int nodeId) {
+        return Section.FIRST_EXCHANGE + GRAPH_COUNT * nodeId + (isBackfill ? 1 : 0);
     }
 
     /** An aggregate sums its input in a hash table itself. */
@@ -140,7 +187,7 @@ public final class Graph {
     /** Lets operators drop the state that only later timestamps need, because there will be none. */
     public void assumeSingleTimestamp() {
         BitSet insertOnlyIds = InsertOnlyStreams.findNodes(plan);
-        operators.forEach((id, operator) -> {
+        getOperators().forEach((id, operator) -> {
             if (getInputIds(id).stream().allMatch(insertOnlyIds::get)) {
                 operator.assumeInsertOnlyInput();
             }
@@ -152,34 +199,37 @@ public final class Graph {
     }
 
     public int getStageCount() {
-        return operatorsByStage.size();
+        return stages.elementSet().last() + 1;
     }
 
     /** Returns the operators by node id, in topological order. */
     public NavigableMap<Integer, StreamOperator> getOperators() {
-        return operators;
+        return Maps.transformValues(vertices, vertex -> vertex.operator);
     }
 
     public StreamOperator getOperator(int nodeId) {
-        return requireNonNull(operators.get(nodeId));
+        return getVertex(nodeId).operator;
+    }
+
+    private Vertex getVertex(int nodeId) {
+        return requireNonNull(vertices.get(nodeId));
     }
 
     List<Integer> getInputIds(int nodeId) {
-        return sourceIds.contains(nodeId)
-                ? List.of()
-                : getConnectedInputs(plan.nodes().get(nodeId));
+        return sourceIds.contains(nodeId) ? List.of() : getConnectedInputs(plan.getNode(nodeId));
     }
 
-    public List<SinkOperator> getSinks() {
-        return sinks;
+    public SequencedCollection<SinkOperator> getSinks() {
+        return sinks.sequencedValues();
     }
 
-    Set<Integer> listViewIds() {
-        return sinks.stream().flatMap(sink -> sink.getViewIds().stream()).collect(Collectors.toSet());
+    /** Returns the sinks that may have deltas, because they had input since the last call. */
+    public List<SinkOperator> takeFlushedSinks() {
+        return queue.takeFlushedSinks();
     }
 
-    List<StreamOperator> getStatefulOperators() {
-        return statefulOperators;
+    Collection<StreamOperator> getStatefulOperators() {
+        return statefulOperators.values();
     }
 
     Map<Integer, TableFeed> getFeeds() {
@@ -187,16 +237,17 @@ public final class Graph {
     }
 
     private TableFeed getFeed(int tableId) {
-        return feeds.computeIfAbsent(tableId, _ -> new TableFeed());
+        return feeds.computeIfAbsent(tableId, _ -> new TableFeed(queue));
     }
 
     /** Passes a section to its exchange, and returns whether that is in this graph. */
     boolean receiveSection(Section section) {
-        ExchangeOperator exchange = exchangesByChannel.get(section.channel());
-        if (exchange != null) {
-            exchange.receiveSection(section.body());
+        Vertex vertex = exchangesByChannel.get(section.channel());
+        if (vertex != null) {
+            ((ExchangeOperator) vertex.operator).receiveSection(section.body());
+            queue.requireFlush(vertex);
         }
-        return exchange != null;
+        return vertex != null;
     }
 
     /** Flushes the operators of a stage in topological order, and sends the rows of the next stage's exchanges. */
@@ -207,35 +258,26 @@ public final class Graph {
 
     /** As {@link #finishStage}, but defers the operators that are not needed for sending. */
     void finishSending(int stage) {
-        if (stage < operatorsByStage.size()) {
-            for (StreamOperator operator : operatorsByStage.get(stage)) {
-                if (deferrableOperators.contains(operator)) {
-                    deferredOperators.add(operator);
-                } else {
-                    operator.finishInput();
-                }
-            }
-            sendersByStage.get(stage).forEach(ExchangeOperator::finishSending);
+        if (stage == 0) {
+            clockedVertices.forEach(queue::requireFlush);
+            newVertices.forEach(queue::requireFlush);
+            newVertices.clear();
         }
+        queue.finishSending(stage);
     }
 
     /** Flushes the first deferred operator, and returns false if there was none. */
     public boolean flushDeferredOperator() {
-        StreamOperator operator = deferredOperators.poll();
-        if (operator != null) {
-            operator.finishInput();
-        }
-        return operator != null;
+        return queue.flushDeferredOperator();
     }
 
     public void flushDeferredOperators() {
-        while (!deferredOperators.isEmpty()) {
-            flushDeferredOperator();
-        }
+        queue.flushDeferredOperators();
     }
 
     boolean isDeferrable(long owner) {
-        return deferrableOperators.stream()
-                .anyMatch(operator -> operator.getContext().getOwner() == owner);
+        return vertices.values().stream()
+                .anyMatch(vertex ->
+                        vertex.isDeferrable() && vertex.operator.getContext().getOwner() == owner);
     }
 }

@@ -3,7 +3,7 @@ package dev.lockstep.dataflow.graph;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.read.ShardReader;
@@ -16,14 +16,11 @@ import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -41,13 +38,13 @@ public final class PlanManager {
     private final OperatorFactory factory;
     private final Deque<Retired> retired = new ArrayDeque<>();
     private Catalog activeCatalog = Catalog.EMPTY;
-    private Graph active = new Graph(PhysicalPlan.EMPTY, new TreeMap<>(), Set.of(), false);
+    private final Graph active = new Graph(PhysicalPlan.EMPTY, new TreeMap<>(), Set.of(), false);
     private @Nullable Pending pending;
 
     /** A dropped operator, whose expressions may still serve reads of earlier timestamps. */
     private record Retired(long timestamp, OperatorContext context) {}
 
-    private record Pending(Catalog catalog, Backfill backfill) {}
+    private record Pending(Catalog catalog, PlanChange change, Backfill backfill) {}
 
     public PlanManager(ShardContext shard, BaseTables tables, ShardReader reader, Outboxes outboxes) {
         this.shard = shard;
@@ -86,14 +83,14 @@ public final class PlanManager {
     /** Starts the change to a catalog, and completes it at once if its plan has no new operator. */
     public void beginChange(Catalog catalog) {
         tables.setCatalogs(List.of(activeCatalog, catalog));
-        if (pending != null && Arrays.equals(pending.catalog().getPhysicalPlan(), catalog.getPhysicalPlan())) {
-            pending = new Pending(catalog, pending.backfill());
+        if (pending != null && pending.catalog().getPhysicalPlan().equals(catalog.getPhysicalPlan())) {
+            pending = new Pending(catalog, pending.change(), pending.backfill());
             return;
         }
         abandonBackfill();
-        Backfill backfill =
-                new Backfill(decodePlan(catalog), indexByStateName(active), factory, tables, shard.scratch());
-        pending = new Pending(catalog, backfill);
+        PlanChange change = new PlanChange(active, catalog.getPhysicalPlan());
+        Backfill backfill = new Backfill(change, factory, tables, shard.scratch());
+        pending = new Pending(catalog, change, backfill);
         if (backfill.getGraph().getOperators().isEmpty()) {
             switchPlan();
         }
@@ -136,12 +133,14 @@ public final class PlanManager {
         Pending next = requireNonNull(pending);
         pending = null;
         next.backfill().disconnect();
-        Map<String, StreamOperator> unused = indexByStateName(active);
-        unused.putAll(indexByStateName(next.backfill().getGraph()));
-        Set<Integer> droppedViewIds = active.listViewIds();
-        PhysicalPlan plan = next.backfill().getGraph().getPlan();
-        connectPlan(next.catalog(), plan, node -> requireNonNull(unused.remove(node.fingerprint())));
-        Sets.difference(droppedViewIds, active.listViewIds()).forEach(reader::removeView);
+        Map<String, StreamOperator> unused = new LinkedHashMap<>();
+        for (StreamOperator operator : Iterables.concat(
+                next.change().listUnusedOperators(),
+                next.backfill().getGraph().getOperators().values())) {
+            unused.put(operator.getContext().getStateName(), operator);
+        }
+        next.change().listDroppedViewIds().forEach(reader::removeView);
+        connectPlan(next.catalog(), next.change(), node -> requireNonNull(unused.remove(node.fingerprint())));
         tables.setCatalogs(List.of(activeCatalog));
         unused.values().forEach(this::dropOperator);
     }
@@ -168,8 +167,11 @@ public final class PlanManager {
                 ? List.of(state.activeCatalog())
                 : List.of(state.activeCatalog(), pendingCatalog);
         tables.setCatalogs(catalogs);
-        PhysicalPlan plan = decodePlan(state.activeCatalog());
-        connectPlan(state.activeCatalog(), plan, node -> factory.createOperator(plan, node, node.fingerprint()));
+        PhysicalPlan plan = state.activeCatalog().getPhysicalPlan();
+        connectPlan(
+                state.activeCatalog(),
+                new PlanChange(active, plan),
+                node -> factory.createOperator(plan, node, node.fingerprint()));
         if (pendingCatalog != null) {
             beginChange(pendingCatalog);
             if (isRescaled) {
@@ -182,12 +184,9 @@ public final class PlanManager {
     }
 
     private void connectPlan(
-            Catalog catalog, PhysicalPlan plan, Function<PhysicalNode, StreamOperator> operatorSource) {
-        NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
-        plan.nodes().forEach(node -> operators.put(node.id(), operatorSource.apply(node)));
-        active = new Graph(plan, operators, Set.of(), false);
+            Catalog catalog, PlanChange change, Function<PhysicalNode, StreamOperator> operatorSource) {
         activeCatalog = catalog;
-        operators.forEach((id, operator) -> {
+        change.applyToGraph(operatorSource).forEach((id, operator) -> {
             if (operator instanceof SinkOperator sink && !sink.isPublishing()) {
                 sink.startPublishing();
                 sink.registerViews(
@@ -216,18 +215,5 @@ public final class PlanManager {
         operator.getContext().dropState();
         shard.errors().removeOwner(operator.getContext().getOwner());
         retired.add(new Retired(shard.store().getTimestamp(), operator.getContext()));
-    }
-
-    private static Map<String, StreamOperator> indexByStateName(Graph graph) {
-        Map<String, StreamOperator> operators = new LinkedHashMap<>();
-        graph.getOperators()
-                .values()
-                .forEach(operator -> operators.put(operator.getContext().getStateName(), operator));
-        return operators;
-    }
-
-    private static PhysicalPlan decodePlan(Catalog catalog) {
-        byte[] bytes = catalog.getPhysicalPlan();
-        return bytes.length == 0 ? PhysicalPlan.EMPTY : PhysicalPlanCodec.decode(bytes);
     }
 }

@@ -6,30 +6,42 @@ import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.ScanOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
-import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.physical.Operator;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The consumers of one base table's deltas in one graph. */
 final class TableFeed {
     private static final int RIGHT_INPUT = 1;
 
-    private final List<Subscriber> joins = new ArrayList<>();
-    private final List<Subscriber> scans = new ArrayList<>();
+    private final FlushQueue queue;
+    private final SortedMap<Integer, Subscriber> joins = new TreeMap<>(Comparator.reverseOrder());
+    private final SortedMap<Integer, Subscriber> scans = new TreeMap<>();
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Subscriber(StreamOperator operator, int[] columns) {}
+    private record Subscriber(Vertex vertex, int[] columns) {}
 
-    /** Adds a join that probes the table; joins must be added in topological order. */
-    void addJoin(StreamOperator join, Operator.Scan scan) {
-        joins.addFirst(new Subscriber(join, Ints.toArray(scan.columns())));
+    TableFeed(FlushQueue queue) {
+        this.queue = queue;
     }
 
-    void addScan(StreamOperator operator, Operator.Scan scan) {
-        scans.add(new Subscriber(operator, Ints.toArray(scan.columns())));
+    /** Adds a join that probes the table. */
+    void addJoin(Vertex join, Operator.Scan scan) {
+        joins.put(join.node.id(), new Subscriber(join, Ints.toArray(scan.columns())));
+    }
+
+    void addScan(Vertex vertex, Operator.Scan scan) {
+        scans.put(vertex.node.id(), new Subscriber(vertex, Ints.toArray(scan.columns())));
+    }
+
+    /** Removes a join or scan, and returns whether any others remain. */
+    boolean removeSubscriber(Vertex vertex) {
+        joins.remove(vertex.node.id());
+        scans.remove(vertex.node.id());
+        return hasScans() || !joins.isEmpty();
     }
 
     boolean hasScans() {
@@ -39,25 +51,29 @@ final class TableFeed {
     /** Passes a chunk to the joins, the latest first, which keeps the invariant of {@link LookupJoin}. */
     void pushToJoins(TableDelta delta, Scratch scratch) {
         long mark = scratch.getMark();
-        for (Subscriber join : joins) {
+        for (Subscriber join : joins.values()) {
             if (delta.affects(join.columns())) {
                 Batch rows = Updates.dropUnchanged(Batches.projectColumns(delta.getRows(), join.columns()), scratch);
-                join.operator().push(RIGHT_INPUT, rows);
+                pushRows(join, RIGHT_INPUT, rows);
                 scratch.release(mark);
             }
         }
     }
 
     void pushToScans(TableDelta delta) {
-        for (Subscriber scan : scans) {
+        for (Subscriber scan : scans.values()) {
             if (delta.affects(scan.columns())) {
-                scan.operator()
-                        .push(delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, delta.getRows());
+                pushRows(scan, delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, delta.getRows());
             }
         }
     }
 
     void pushToScans(Batch rows) {
-        scans.forEach(scan -> scan.operator().push(0, rows));
+        scans.values().forEach(scan -> pushRows(scan, 0, rows));
+    }
+
+    private void pushRows(Subscriber subscriber, int inputIndex, Batch rows) {
+        queue.addVertex(subscriber.vertex());
+        subscriber.vertex().operator.push(inputIndex, rows);
     }
 }

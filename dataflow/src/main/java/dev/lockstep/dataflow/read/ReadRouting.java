@@ -46,12 +46,11 @@ public final class ReadRouting {
                     ? Optional.of(ShardReader.listKeyColumns(table.definition()))
                     : Optional.empty();
         }
-        for (PhysicalNode node : plan.nodes()) {
-            if (node.operator() instanceof Operator.Sink sink) {
-                for (Operator.Route route : sink.routes()) {
-                    if (route.viewId() == relation.id()) {
-                        return findViewPartitionKey(sink, route, plan.getInput(node, 0));
-                    }
+        PhysicalNode node = plan.findSink(relation.id());
+        if (node != null && node.operator() instanceof Operator.Sink sink) {
+            for (Operator.Route route : sink.routes()) {
+                if (route.viewId() == relation.id()) {
+                    return findViewPartitionKey(sink, route, plan.getInput(node, 0));
                 }
             }
         }

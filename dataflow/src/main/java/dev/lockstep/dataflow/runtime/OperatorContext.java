@@ -32,7 +32,7 @@ public final class OperatorContext {
     public OperatorContext(ShardContext shard, PhysicalPlan plan, PhysicalNode node, String stateName) {
         this.shard = shard;
         this.node = node;
-        this.inputs = node.inputs().stream().map(plan.nodes()::get).toList();
+        this.inputs = node.inputs().stream().map(plan::getNode).toList();
         this.inputShapes =
                 inputs.stream().map(input -> StreamShape.of(plan, input)).toList();
         this.inputKeyCount = !inputs.isEmpty() && inputs.getFirst().operator() instanceof Operator.Aggregate
@@ -47,7 +47,7 @@ public final class OperatorContext {
         return shard;
     }
 
-    /** Returns the node that the operator was created for. Its id and its inputs' ids differ in later plans. */
+    /** Returns the node that the operator was created for. Its id and its inputs' ids may differ in later plans. */
     public PhysicalNode getNode() {
         return node;
     }

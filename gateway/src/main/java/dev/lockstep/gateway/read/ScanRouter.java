@@ -7,8 +7,6 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ReadRouting;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.worker.client.ScanPosition;
@@ -24,8 +22,6 @@ public final class ScanRouter {
     private final Timeline timeline;
     private final AsOfScans asOfScans;
     private final SourceFreshness sourceFreshness = new SourceFreshness(this);
-    private long planVersion;
-    private @Nullable PhysicalPlan plan;
 
     public ScanRouter(WorkerClient workers, Timeline timeline) {
         this.workers = workers;
@@ -79,15 +75,9 @@ public final class ScanRouter {
     /** Another plan may partition a view differently, so a lookup is routed only if this catalog's plan is active. */
     private OptionalLong findPartitionHash(Catalog catalog, ReadRequest request) {
         Timeline.State state = timeline.findState(request.timestamp());
-        if (state == null
-                || state.activeCatalogVersion() != catalog.getVersion()
-                || catalog.getPhysicalPlan().length == 0) {
+        if (state == null || state.activeCatalogVersion() != catalog.getVersion()) {
             return OptionalLong.empty();
         }
-        if (plan == null || planVersion != catalog.getVersion()) {
-            plan = PhysicalPlanCodec.decode(catalog.getPhysicalPlan());
-            planVersion = catalog.getVersion();
-        }
-        return ReadRouting.findPartitionHash(catalog, plan, request);
+        return ReadRouting.findPartitionHash(catalog, catalog.getPhysicalPlan(), request);
     }
 }

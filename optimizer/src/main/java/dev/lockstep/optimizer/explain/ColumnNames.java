@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.explain;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionFormatter;
@@ -11,38 +13,41 @@ import dev.lockstep.plan.physical.Measure;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Names each column of a plan after the table column or the expression that it comes from. */
 final class ColumnNames {
     private static final int MAX_NAME_LENGTH = 60;
 
-    private final List<List<String>> values = new ArrayList<>();
-    private final List<List<String>> measures = new ArrayList<>();
+    private final Map<Integer, List<String>> values = new HashMap<>();
+    private final Map<Integer, List<String>> measures = new HashMap<>();
 
     ColumnNames(PhysicalPlan plan, Catalog catalog) {
         for (PhysicalNode node : plan.nodes()) {
-            values.add(Scalars.mapAll(
-                    deriveValueNames(node, catalog), name -> Ascii.truncate(name, MAX_NAME_LENGTH, "...")));
-            measures.add(deriveMeasureNames(node));
+            values.put(
+                    node.id(),
+                    Scalars.mapAll(
+                            deriveValueNames(node, catalog), name -> Ascii.truncate(name, MAX_NAME_LENGTH, "...")));
+            measures.put(node.id(), deriveMeasureNames(node));
         }
     }
 
     List<String> getValueNames(int nodeId) {
-        return values.get(nodeId);
+        return requireNonNull(values.get(nodeId));
     }
 
     List<String> getMeasureNames(int nodeId) {
-        return measures.get(nodeId);
+        return requireNonNull(measures.get(nodeId));
     }
 
     /** Returns the names to which the node's expressions refer: for a join, the left and then the right ones. */
     List<String> getInputNames(PhysicalNode node) {
         return node.inputs().stream()
-                .flatMap(input -> values.get(input).stream())
+                .flatMap(input -> getValueNames(input).stream())
                 .toList();
     }
 
@@ -70,7 +75,10 @@ final class ColumnNames {
             case Operator.Sink sink -> formatExpressions(sink.expressions(), node);
             case Operator.Join join -> Scalars.mapAll(join.outputColumns(), input::get);
             case Operator.Aggregate _ ->
-                Stream.of(input, List.of("count(*)"), measures.get(node.inputs().getFirst()))
+                Stream.of(
+                                input,
+                                List.of("count(*)"),
+                                getMeasureNames(node.inputs().getFirst()))
                         .flatMap(List::stream)
                         .toList();
             case Operator.OrderedAggregate aggregate ->
@@ -95,7 +103,7 @@ final class ColumnNames {
         }
         return node.measureTypes().isEmpty()
                 ? List.of()
-                : measures.get(node.inputs().getFirst());
+                : getMeasureNames(node.inputs().getFirst());
     }
 
     private String formatMeasure(Measure measure, PhysicalNode node) {
@@ -103,11 +111,11 @@ final class ColumnNames {
             case Measure.Weight _ -> "count(*)";
             case Measure.Value value -> "sum(" + formatExpression(value.expression(), node) + ")";
             case Measure.InputMeasure input ->
-                measures.get(node.inputs().getFirst()).get(input.index());
+                getMeasureNames(node.inputs().getFirst()).get(input.index());
             case Measure.Product product ->
                 "sum(%s * %s)"
                         .formatted(
-                                measures.get(node.inputs().getFirst()).get(product.index()),
+                                getMeasureNames(node.inputs().getFirst()).get(product.index()),
                                 formatExpression(product.factor(), node));
         };
         return measure.condition().equals(Expressions.TRUE)

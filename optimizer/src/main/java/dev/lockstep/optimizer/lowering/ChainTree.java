@@ -1,5 +1,6 @@
 package dev.lockstep.optimizer.lowering;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
@@ -25,6 +26,9 @@ import java.util.stream.Collectors;
  * stores one row per distinct key, not per input row, and an update passes as one row instead of two.
  */
 final class ChainTree {
+    /** Bounds the width of an aggregate's rows, and the number of views that a further measure rebuilds. */
+    private static final int MAX_AGGREGATE_REQUEST_COUNT = 32;
+
     private final SourceOpener opener;
     private final Set<Rule> rules;
     private final boolean sumsEarly;
@@ -151,7 +155,10 @@ final class ChainTree {
                         LinkedHashMap::new,
                         Collectors.toList()));
         return Scalars.mapAll(
-                byKeysAndFilter.values(), requests -> lowerAggregate(fork(parent, requests), partialSums));
+                byKeysAndFilter.values().stream()
+                        .flatMap(requests -> Lists.partition(requests, MAX_AGGREGATE_REQUEST_COUNT).stream())
+                        .toList(),
+                requests -> lowerAggregate(fork(parent, requests), partialSums));
     }
 
     private AggregateLowering lowerAggregate(Branch unfiltered, List<RowStream> partialSums) {

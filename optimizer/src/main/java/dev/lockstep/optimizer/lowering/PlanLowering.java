@@ -15,7 +15,6 @@ import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.optimizer.rewrite.ViewFamily;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
-import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +24,7 @@ import java.util.Set;
 
 /** Turns families of views into one physical plan. Each relation is lowered once, when it is first read. */
 public final class PlanLowering {
-    private final PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+    private final PhysicalPlanBuilder builder;
     private final Set<Rule> rules;
     private final Map<Integer, ViewFamily> familiesByViewId = new HashMap<>();
 
@@ -35,12 +34,15 @@ public final class PlanLowering {
     private final Map<RelationNode.Chained, RelationNode.Chained> replacements = new HashMap<>();
     private final Map<RelationNode, RowStream> streams = new HashMap<>();
 
-    private PlanLowering(Set<Rule> rules) {
+    private PlanLowering(Set<Rule> rules, PhysicalPlanBuilder builder) {
+        this.builder = builder;
         this.rules = rules;
     }
 
-    public static PhysicalPlan lower(List<ViewFamily> families, Relations relations, Set<Rule> rules) {
-        PlanLowering lowering = new PlanLowering(rules);
+    /** Adds the families' operators to {@code builder}. */
+    public static void lower(
+            List<ViewFamily> families, Relations relations, Set<Rule> rules, PhysicalPlanBuilder builder) {
+        PlanLowering lowering = new PlanLowering(rules, builder);
         families.forEach(
                 family -> family.members().forEach(member -> lowering.familiesByViewId.put(member.viewId(), family)));
         if (rules.contains(Rule.PREJOIN_DIMENSIONS)) {
@@ -53,7 +55,6 @@ public final class PlanLowering {
                         .add(target));
         lowering.sharedChainsByRoot.values().forEach(PlanLowering::removeJoinedTargets);
         families.forEach(family -> SinkLowering.addSink(family, lowering.openAllColumns(family.relation())));
-        return lowering.builder.build();
     }
 
     /** A target that another target of its tree joins is needed before the tree is complete. */
@@ -128,7 +129,7 @@ public final class PlanLowering {
     private RowStream lowerRelation(Relation relation) {
         return switch (relation.getNode()) {
             case RelationNode.Table _ -> openAllColumns(relation);
-            case RelationNode.View view -> lowerView(view.viewId());
+            case RelationNode.View view -> lowerView(view);
             case RelationNode.Input input ->
                 RowStream.of(builder, builder.addSource(new Operator.Input(input.index()), relation.getTypes()));
             case RelationNode.Constant constant ->
@@ -160,8 +161,9 @@ public final class PlanLowering {
     }
 
     /** Reads a view's rows from its family's stream, before the sink. */
-    private RowStream lowerView(int viewId) {
-        ViewFamily family = requireNonNull(familiesByViewId.get(viewId));
+    private RowStream lowerView(RelationNode.View view) {
+        int viewId = view.viewId();
+        ViewFamily family = familiesByViewId.getOrDefault(viewId, ViewFamily.of(viewId, view.definition()));
         Operator.Route route = family.members().stream()
                 .filter(member -> member.viewId() == viewId)
                 .findFirst()

@@ -1,5 +1,6 @@
 package dev.lockstep.optimizer.lowering;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.Relation;
@@ -11,6 +12,12 @@ import java.util.List;
 
 /** Adds the sink of a family of views, which absorbs the pending filter and projection where it can. */
 final class SinkLowering {
+    /** A change of one member rebuilds its whole sink, so a larger family has several. */
+    private static final int MAX_ROUTE_COUNT = 128;
+
+    /** The limit for a sink that stores its members' rows, all of which a rebuild stores again. */
+    private static final int MAX_STORED_ROUTE_COUNT = 32;
+
     private SinkLowering() {}
 
     /** Adds the sink for {@code stream}, which binds the columns of the family's relation. */
@@ -28,14 +35,30 @@ final class SinkLowering {
         } else if (!readsInputState) {
             input = stream.flushFilters();
         }
-        Operator sink = new Operator.Sink(
-                input.findColumns(routeKeys),
-                family.members(),
-                Expressions.and(input.filter(family.checks()).predicates()),
-                Scalars.mapAll(outputs, input::bind),
-                findUniqueKey(family.example()),
-                readsInputState);
-        input.builder().add(sink, input.node());
+        for (List<Operator.Route> routes :
+                splitRoutes(family.members(), readsInputState ? MAX_ROUTE_COUNT : MAX_STORED_ROUTE_COUNT)) {
+            Operator sink = new Operator.Sink(
+                    input.findColumns(routeKeys),
+                    routes,
+                    Expressions.and(input.filter(family.checks()).predicates()),
+                    Scalars.mapAll(outputs, input::bind),
+                    findUniqueKey(family.example()),
+                    readsInputState);
+            input.builder().add(sink, input.node());
+        }
+    }
+
+    /** Splits routes, which ascend by view id, at the leading bits of the ids, so that one route's removal changes one part. */
+    private static List<List<Operator.Route>> splitRoutes(List<Operator.Route> routes, int maxCount) {
+        if (routes.size() <= maxCount) {
+            return List.of(routes);
+        }
+        int bit = Integer.highestOneBit(
+                routes.getFirst().viewId() ^ routes.getLast().viewId());
+        int splitIndex = Iterables.indexOf(routes, route -> (route.viewId() & bit) != 0);
+        return Scalars.concatenate(
+                splitRoutes(List.copyOf(routes.subList(0, splitIndex)), maxCount),
+                splitRoutes(List.copyOf(routes.subList(splitIndex, routes.size())), maxCount));
     }
 
     /** Returns whether each view row is one row of an aggregate's state. */

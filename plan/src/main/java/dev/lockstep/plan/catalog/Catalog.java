@@ -1,21 +1,21 @@
 package dev.lockstep.plan.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.collection.PersistentMap;
+import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable version of a cluster's tables, views, users, sources and sinks, with the dataflow that maintains the
- * views. Relations are listed by ascending id, so each view comes after the relations that it reads.
+ * views. Relations are listed by ascending id, so each view comes after the relations that it reads. Versions share
+ * their unchanged parts, so deriving one costs time and memory in proportion to the change.
  */
 public final class Catalog {
     /** Version 0, which holds nothing. */
@@ -28,22 +28,35 @@ public final class Catalog {
 
     private final long version;
     private final int nextId;
-    private final ImmutableMap<Integer, CatalogRelation> relationsById;
-    private final ImmutableMap<String, CatalogRelation> relationsByName;
-    private final ImmutableMap<Integer, Long> creationVersionsById;
-    private final ImmutableMap<String, CatalogUser> users;
-    private final ImmutableMap<String, CatalogConnector> connectors;
-    private final byte[] physicalPlan;
+    private final PersistentMap<String, CatalogRelation> relationsByName;
+    private final PersistentMap<Integer, CatalogTable> tables;
+    private final PhysicalPlan physicalPlan;
+    private final ViewGroups viewGroups;
+
+    /** The relations for which {@link #physicalPlan} was made. */
+    private final PersistentMap<Integer, RelationEntry> plannedRelations;
+
+    final PersistentMap<Integer, RelationEntry> relations;
+    final PersistentMap<String, CatalogUser> users;
+    final PersistentMap<String, CatalogConnector> connectors;
+
+    /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
+    final boolean isStoredWhole;
+
+    record RelationEntry(CatalogRelation relation, long creationVersion) {}
 
     private Catalog(Builder builder) {
         version = builder.version;
         nextId = builder.nextId;
-        relationsById = ImmutableMap.copyOf(builder.relations);
-        relationsByName = Maps.uniqueIndex(builder.relations.values(), CatalogRelation::name);
-        creationVersionsById = ImmutableMap.copyOf(builder.creationVersions);
-        users = ImmutableMap.copyOf(builder.users);
-        connectors = ImmutableMap.copyOf(builder.connectors);
+        relations = builder.relations;
+        relationsByName = builder.relationsByName;
+        tables = builder.tables;
+        users = builder.users;
+        connectors = builder.connectors;
         physicalPlan = builder.physicalPlan;
+        viewGroups = builder.viewGroups;
+        plannedRelations = builder.plannedRelations;
+        isStoredWhole = builder.isStoredWhole;
     }
 
     public long getVersion() {
@@ -57,20 +70,50 @@ public final class Catalog {
 
     /** Returns the version that created the relation, or 0 if this catalog lacks it. */
     public long getCreationVersion(int relationId) {
-        return creationVersionsById.getOrDefault(relationId, 0L);
+        RelationEntry entry = relations.get(relationId);
+        return entry == null ? 0 : entry.creationVersion();
     }
 
-    /** Returns the encoded physical plan, which is empty before the first one is set. Callers must not modify it. */
-    public byte[] getPhysicalPlan() {
+    public PhysicalPlan getPhysicalPlan() {
         return physicalPlan;
     }
 
+    public ViewGroups getViewGroups() {
+        return viewGroups;
+    }
+
+    /** Returns the ids of the materialized views that were created, changed or dropped since the plan was set, ascending. */
+    public List<Integer> listUnplannedViewIds() {
+        return relations.listChangesSince(plannedRelations).stream()
+                .filter(change -> requireNonNull(change.newValue() == null ? change.oldValue() : change.newValue())
+                                        .relation()
+                                instanceof CatalogView view
+                        && view.materialized())
+                .map(PersistentMap.Change::key)
+                .toList();
+    }
+
+    /** Returns the relations of {@code base} that this catalog lacks. */
+    public List<CatalogRelation> listDroppedRelations(Catalog base) {
+        return relations.listChangesSince(base.relations).stream()
+                .filter(change -> change.newValue() == null)
+                .map(change -> base.getRelation(change.key()))
+                .toList();
+    }
+
+    /** Returns whether this catalog may refuse a write that {@code base} allows. */
+    public boolean restrictsWritesOf(Catalog base) {
+        return tables.listChangesSince(base.tables).stream().anyMatch(change -> change.oldValue() != null)
+                || users.listChangesSince(base.users).stream().anyMatch(change -> change.oldValue() != null)
+                || !connectors.listChangesSince(base.connectors).isEmpty();
+    }
+
     public List<CatalogRelation> getRelations() {
-        return relationsById.values().asList();
+        return relations.listValues().stream().map(RelationEntry::relation).toList();
     }
 
     public List<CatalogTable> getTables() {
-        return ImmutableList.copyOf(Iterables.filter(getRelations(), CatalogTable.class));
+        return tables.listValues();
     }
 
     /** Returns the plain and the materialized views. */
@@ -83,11 +126,11 @@ public final class Catalog {
     }
 
     public List<CatalogUser> getUsers() {
-        return users.values().asList();
+        return users.listValues();
     }
 
     public List<CatalogConnector> getConnectors() {
-        return connectors.values().asList();
+        return connectors.listValues();
     }
 
     public @Nullable CatalogRelation findRelation(String name) {
@@ -95,7 +138,11 @@ public final class Catalog {
     }
 
     public @Nullable CatalogRelation findRelation(int id) {
-        return id == MISSED_UPDATES.id() ? MISSED_UPDATES : relationsById.get(id);
+        if (id == MISSED_UPDATES.id()) {
+            return MISSED_UPDATES;
+        }
+        RelationEntry entry = relations.get(id);
+        return entry == null ? null : entry.relation();
     }
 
     public @Nullable CatalogUser findUser(String name) {
@@ -173,24 +220,31 @@ public final class Catalog {
         return copyToBuilder().setVersion(version + 1);
     }
 
-    /** Returns this same version with another encoded physical plan. */
-    public Catalog withPhysicalPlan(byte[] encodedPlan) {
-        return copyToBuilder().setPhysicalPlan(encodedPlan).build();
+    /** Returns this same version with the plan of its views, which were planned in {@code groups}. */
+    public Catalog withPhysicalPlan(PhysicalPlan plan, ViewGroups groups) {
+        return copyToBuilder().setPhysicalPlan(plan, groups).build();
     }
 
     /** Returns the same content as an earlier version, so that several changes commit as one. */
     public Catalog withVersion(long newVersion) {
         Builder builder = copyToBuilder().setVersion(newVersion);
-        builder.creationVersions.replaceAll((_, creationVersion) -> Math.min(creationVersion, newVersion));
+        if (newVersion < version) {
+            relations.listValues().stream()
+                    .filter(entry -> entry.creationVersion() > newVersion)
+                    .forEach(entry ->
+                            builder.resetCreationVersion(entry.relation().id()));
+        }
         return builder.build();
     }
 
-    private Builder copyToBuilder() {
-        Builder builder = new Builder().setVersion(version).setNextId(nextId).setPhysicalPlan(physicalPlan);
-        builder.relations.putAll(relationsById);
-        builder.creationVersions.putAll(creationVersionsById);
-        builder.users.putAll(users);
-        builder.connectors.putAll(connectors);
+    Builder copyToBuilder() {
+        Builder builder = new Builder().setVersion(version).setNextId(nextId).setPhysicalPlan(physicalPlan, viewGroups);
+        builder.relations = relations;
+        builder.relationsByName = relationsByName;
+        builder.tables = tables;
+        builder.plannedRelations = plannedRelations;
+        builder.users = users;
+        builder.connectors = connectors;
         return builder;
     }
 
@@ -203,50 +257,64 @@ public final class Catalog {
 
     /** A mutable catalog. It does not check dependencies; the binder does. */
     public static final class Builder {
-        private final Map<Integer, CatalogRelation> relations = new TreeMap<>();
-        private final Map<Integer, Long> creationVersions = new TreeMap<>();
-        private final Map<String, CatalogUser> users = new TreeMap<>();
-        private final Map<String, CatalogConnector> connectors = new TreeMap<>();
+        private PersistentMap<Integer, RelationEntry> relations = PersistentMap.createEmpty();
+        private PersistentMap<Integer, RelationEntry> plannedRelations = relations;
+        private PersistentMap<String, CatalogRelation> relationsByName = PersistentMap.createEmpty();
+        private PersistentMap<Integer, CatalogTable> tables = PersistentMap.createEmpty();
+        private PersistentMap<String, CatalogUser> users = PersistentMap.createEmpty();
+        private PersistentMap<String, CatalogConnector> connectors = PersistentMap.createEmpty();
         private long version;
         private int nextId = 1;
-        private byte[] physicalPlan = new byte[0];
+        private PhysicalPlan physicalPlan = PhysicalPlan.EMPTY;
+        private ViewGroups viewGroups = ViewGroups.EMPTY;
+        private boolean isStoredWhole;
 
         Builder() {}
 
         /** Adds a relation, or replaces the one with its id. */
         public Builder putRelation(CatalogRelation relation) {
-            relations.put(relation.id(), relation);
-            creationVersions.putIfAbsent(relation.id(), version);
-            return setNextId(Math.max(nextId, relation.id() + 1));
+            RelationEntry previous = relations.get(relation.id());
+            return setRelation(
+                    relation.id(),
+                    new RelationEntry(relation, previous == null ? version : previous.creationVersion()));
+        }
+
+        /** Makes an existing relation count as created by this version. */
+        public Builder resetCreationVersion(int id) {
+            return setRelation(
+                    id, new RelationEntry(requireNonNull(relations.get(id)).relation(), version));
         }
 
         /** Removes a relation and the grants on it. */
         public Builder removeRelation(int id) {
-            relations.remove(id);
-            creationVersions.remove(id);
-            users.replaceAll((_, user) -> user.withGrants(user.grants().stream()
-                    .filter(grant -> grant.relationId() != id)
-                    .toList()));
-            return this;
+            for (CatalogUser user : users.listValues()) {
+                List<Grant> grants = user.grants().stream()
+                        .filter(grant -> grant.relationId() != id)
+                        .toList();
+                if (grants.size() < user.grants().size()) {
+                    putUser(user.withGrants(grants));
+                }
+            }
+            return setRelation(id, null);
         }
 
         public Builder putUser(CatalogUser user) {
-            users.put(user.name(), user);
+            users = users.withValue(user.name(), user);
             return this;
         }
 
         public Builder removeUser(String name) {
-            users.remove(name);
+            users = users.withoutKey(name);
             return this;
         }
 
         public Builder putConnector(CatalogConnector connector) {
-            connectors.put(connector.name(), connector);
+            connectors = connectors.withValue(connector.name(), connector);
             return setNextId(Math.max(nextId, connector.id() + 1));
         }
 
         public Builder removeConnector(String name) {
-            connectors.remove(name);
+            connectors = connectors.withoutKey(name);
             return this;
         }
 
@@ -254,14 +322,26 @@ public final class Catalog {
             return new Catalog(this);
         }
 
-        Builder setVersion(long newVersion) {
-            version = newVersion;
-            return this;
+        /** Sets or, with null, removes a relation. Another relation may have taken over its name already. */
+        Builder setRelation(int id, @Nullable RelationEntry entry) {
+            RelationEntry previous = relations.get(id);
+            CatalogRelation named = previous == null
+                    ? null
+                    : relationsByName.get(previous.relation().name());
+            if (named != null && named.id() == id) {
+                relationsByName = relationsByName.withoutKey(named.name());
+            }
+            relations = relations.withValue(id, entry);
+            tables = tables.withValue(
+                    id, entry != null && entry.relation() instanceof CatalogTable table ? table : null);
+            if (entry != null) {
+                relationsByName = relationsByName.withValue(entry.relation().name(), entry.relation());
+            }
+            return setNextId(Math.max(nextId, id + 1));
         }
 
-        /** Sets the creation version of each relation, by ascending id. */
-        Builder setCreationVersions(LongSupplier versions) {
-            creationVersions.replaceAll((_, _) -> versions.getAsLong());
+        Builder setVersion(long newVersion) {
+            version = newVersion;
             return this;
         }
 
@@ -270,8 +350,16 @@ public final class Catalog {
             return this;
         }
 
-        Builder setPhysicalPlan(byte[] encodedPlan) {
-            physicalPlan = encodedPlan;
+        /** Sets the plan of the relations that the builder has now. */
+        Builder setPhysicalPlan(PhysicalPlan plan, ViewGroups groups) {
+            physicalPlan = plan;
+            viewGroups = groups;
+            plannedRelations = relations;
+            return this;
+        }
+
+        Builder markStoredWhole() {
+            isStoredWhole = true;
             return this;
         }
     }

@@ -1,62 +1,214 @@
 package dev.lockstep.plan.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.Hashing;
-import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.CatalogDifference;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of a {@link Catalog}. Equal catalogs have equal bytes.
+ * Stores a {@link Catalog} as a map, and a change of it as a {@link CatalogDifference}. Each value starts with its own format
+ * version, because it stays as it is until its object changes. The keys are
  *
  * <pre>
- * format version | catalog version | next id | tables | views | users | connectors | physical plan |
- * creation version of each relation | CRC32C (4 bytes)
+ * header/   table/ID   view/ID   user/NAME   grant/PRIVILEGE/RELATION_ID/USER   connector/NAME   node/ID   group/ID
  * </pre>
  */
 public final class CatalogCodec {
-    private static final int MIN_FORMAT_VERSION = 2;
     private static final int FORMAT_VERSION = 3;
+    private static final byte[] REMOVED = new byte[0];
+    private static final String HEADER = "header/";
+    private static final String TABLE = "table/";
+    private static final String VIEW = "view/";
+    private static final String USER = "user/";
+    private static final String GRANT = "grant/";
+    private static final String CONNECTOR = "connector/";
+    private static final String NODE = "node/";
+    private static final String GROUP = "group/";
 
     private CatalogCodec() {}
 
+    /** Encodes a whole catalog. */
     public static byte[] encode(Catalog catalog) {
-        ByteWriter writer = new ByteWriter()
-                .writeByte(FORMAT_VERSION)
-                .writeVarint(catalog.getVersion())
-                .writeVarint(catalog.getNextId())
-                .writeList(catalog.getTables(), CatalogTable::writeTo)
-                .writeList(catalog.getViews(), CatalogView::writeTo)
-                .writeList(catalog.getUsers(), CatalogUser::writeTo)
-                .writeList(catalog.getConnectors(), CatalogConnector::writeTo)
-                .writeBytes(catalog.getPhysicalPlan());
-        catalog.getRelations().forEach(relation -> writer.writeVarint(catalog.getCreationVersion(relation.id())));
-        return writer.writeInt(Hashing.computeChecksum(writer.getArray(), 0, writer.getSize()))
-                .toByteArray();
+        return encodeDifference(Catalog.EMPTY, catalog);
     }
 
-    /** Decodes a catalog, or throws DATA_CORRUPTED. An empty array is {@link Catalog#EMPTY}. */
+    /** Decodes a whole catalog, or throws DATA_CORRUPTED. An empty array is {@link Catalog#EMPTY}. */
     public static Catalog decode(byte[] bytes) {
-        if (bytes.length == 0) {
-            return Catalog.EMPTY;
+        return applyDifference(Catalog.EMPTY, bytes);
+    }
+
+    /** Encodes what {@link #applyDifference} needs to turn {@code base} into {@code next}. */
+    public static byte[] encodeDifference(Catalog base, Catalog next) {
+        SortedMap<String, byte[]> entries = new TreeMap<>();
+        if (base.isStoredWhole) {
+            entries.put(CatalogDifference.FORMAT_2_KEY, REMOVED);
         }
-        int contentSize = bytes.length - Integer.BYTES;
-        if (contentSize < 0
-                || new ByteReader(bytes, contentSize, Integer.BYTES).readInt()
-                        != Hashing.computeChecksum(bytes, 0, contentSize)) {
-            throw LockstepException.format(
-                    ErrorCode.DATA_CORRUPTED, "catalog of sizeBytes=%d fails its checksum", bytes.length);
+        collectEntries(base.isStoredWhole ? Catalog.EMPTY : base, next, entries);
+        return new CatalogDifference(entries).encode();
+    }
+
+    /** Returns the catalog that an encoded difference makes of {@code base}, or throws DATA_CORRUPTED. */
+    public static Catalog applyDifference(Catalog base, byte[] bytes) {
+        SortedMap<String, byte[]> entries = CatalogDifference.decode(bytes).entries();
+        byte[] whole = entries.remove(CatalogDifference.FORMAT_2_KEY);
+        if (whole == null) {
+            return entries.isEmpty() ? base : applyEntries(base, entries);
         }
-        ByteReader reader = new ByteReader(bytes, 0, contentSize);
-        int formatVersion = reader.readVersion("catalog", MIN_FORMAT_VERSION, FORMAT_VERSION);
-        Catalog.Builder builder =
-                new Catalog.Builder().setVersion(reader.readVarint()).setNextId(reader.readVarintAsInt());
-        reader.readList(_ -> CatalogTable.readFrom(reader, formatVersion)).forEach(builder::putRelation);
-        reader.readList(_ -> CatalogView.readFrom(reader, formatVersion)).forEach(builder::putRelation);
-        reader.readList(_ -> CatalogUser.readFrom(reader, formatVersion)).forEach(builder::putUser);
-        reader.readList(_ -> CatalogConnector.readFrom(reader, formatVersion)).forEach(builder::putConnector);
-        return builder.setPhysicalPlan(reader.readBytes())
-                .setCreationVersions(reader::readVarint)
-                .build();
+        return whole.length == 0 ? applyEntries(Catalog.EMPTY, entries) : WholeCatalogReader.readCatalog(whole);
+    }
+
+    private static void collectEntries(Catalog base, Catalog next, Map<String, byte[]> entries) {
+        entries.put(
+                HEADER,
+                encodeValue(
+                        next,
+                        (_, writer) -> writer.writeVarint(next.getVersion()).writeVarint(next.getNextId())));
+        for (var change : next.relations.listChangesSince(base.relations)) {
+            boolean isTable =
+                    (change.newValue() == null ? base : next).getRelation(change.key()) instanceof CatalogTable;
+            entries.put(
+                    (isTable ? TABLE : VIEW) + change.key(),
+                    encodeValue(change.newValue(), CatalogCodec::writeRelation));
+        }
+        for (var change : next.users.listChangesSince(base.users)) {
+            entries.put(
+                    USER + change.key(),
+                    encodeValue(
+                            change.newValue(),
+                            (user, writer) -> user.withGrants(List.of()).writeTo(writer)));
+            Set<Grant> grants = copyGrants(change.newValue());
+            for (Grant grant : Sets.symmetricDifference(grants, copyGrants(change.oldValue()))) {
+                entries.put(
+                        GRANT + grant.privilege() + "/" + grant.relationId() + "/" + change.key(),
+                        encodeValue(grants.contains(grant) ? grant : null, (_, _) -> {}));
+            }
+        }
+        for (var change : next.connectors.listChangesSince(base.connectors)) {
+            entries.put(CONNECTOR + change.key(), encodeValue(change.newValue(), CatalogConnector::writeTo));
+        }
+        for (var change : next.getViewGroups().groupsById.listChangesSince(base.getViewGroups().groupsById)) {
+            entries.put(GROUP + change.key(), encodeValue(change.newValue(), ViewGroup::writeTo));
+        }
+        for (var change : next.getPhysicalPlan().listChangesSince(base.getPhysicalPlan())) {
+            entries.put(
+                    NODE + change.key(),
+                    change.newValue() == null ? REMOVED : PhysicalPlanCodec.encodeNode(change.newValue()));
+        }
+    }
+
+    private static Catalog applyEntries(Catalog base, SortedMap<String, byte[]> entries) {
+        Catalog.Builder next = base.copyToBuilder();
+        ByteReader header = new ByteReader(requireNonNull(entries.get(HEADER)));
+        readFormatVersion(header);
+        next.setVersion(header.readVarint()).setNextId(header.readVarintAsInt());
+        applyRelations(selectEntries(entries, TABLE), CatalogTable::readFrom, next);
+        applyRelations(selectEntries(entries, VIEW), CatalogView::readFrom, next);
+        applyUsers(base, entries, next);
+        selectEntries(entries, CONNECTOR)
+                .forEach((name, value) -> decodeValue(value, CatalogConnector::readFrom)
+                        .ifPresentOrElse(next::putConnector, () -> next.removeConnector(name)));
+        ViewGroups groups = base.getViewGroups();
+        for (Map.Entry<String, byte[]> entry : selectEntries(entries, GROUP).entrySet()) {
+            groups = groups.withGroup(
+                    Integer.parseInt(entry.getKey()),
+                    decodeValue(entry.getValue(), (reader, _) -> ViewGroup.readFrom(reader))
+                            .orElse(null));
+        }
+        Map<String, byte[]> nodes = selectEntries(entries, NODE);
+        PhysicalPlan plan = base.getPhysicalPlan()
+                .withNodes(
+                        nodes.keySet().stream().map(Integer::valueOf).toList(),
+                        nodes.values().stream()
+                                .filter(value -> value.length > 0)
+                                .map(PhysicalPlanCodec::decodeNode)
+                                .toList());
+        return next.setPhysicalPlan(plan, groups).build();
+    }
+
+    private static void writeRelation(Catalog.RelationEntry entry, ByteWriter writer) {
+        switch (entry.relation()) {
+            case CatalogTable table -> table.writeTo(writer);
+            case CatalogView view -> view.writeTo(writer);
+        }
+        writer.writeVarint(entry.creationVersion());
+    }
+
+    private static void applyRelations(
+            Map<String, byte[]> valuesById,
+            BiFunction<ByteReader, Integer, CatalogRelation> decoder,
+            Catalog.Builder next) {
+        valuesById.forEach((id, value) -> next.setRelation(
+                Integer.parseInt(id),
+                decodeValue(
+                                value,
+                                (reader, version) ->
+                                        new Catalog.RelationEntry(decoder.apply(reader, version), reader.readVarint()))
+                        .orElse(null)));
+    }
+
+    private static void applyUsers(Catalog base, SortedMap<String, byte[]> entries, Catalog.Builder next) {
+        Map<String, byte[]> users = selectEntries(entries, USER);
+        Map<String, Set<Grant>> grantsByUser = Maps.toMap(users.keySet(), name -> copyGrants(base.findUser(name)));
+        selectEntries(entries, GRANT).forEach((key, value) -> {
+            String[] fields = key.split("/", 3);
+            Grant grant = new Grant(Privilege.valueOf(fields[0]), Integer.parseInt(fields[1]));
+            Set<Grant> grants = requireNonNull(grantsByUser.get(fields[2]));
+            if (value.length == 0) {
+                grants.remove(grant);
+            } else {
+                grants.add(grant);
+            }
+        });
+        users.forEach((name, value) -> decodeValue(value, CatalogUser::readFrom)
+                .map(user -> user.withGrants(List.copyOf(requireNonNull(grantsByUser.get(name)))))
+                .ifPresentOrElse(next::putUser, () -> next.removeUser(name)));
+    }
+
+    private static Set<Grant> copyGrants(@Nullable CatalogUser user) {
+        return new LinkedHashSet<>(user == null ? List.of() : user.grants());
+    }
+
+    /** Returns the entries whose keys start with {@code prefix}, by the rest of their keys. */
+    private static Map<String, byte[]> selectEntries(SortedMap<String, byte[]> entries, String prefix) {
+        Map<String, byte[]> selected = new LinkedHashMap<>();
+        entries.tailMap(prefix).entrySet().stream()
+                .takeWhile(entry -> entry.getKey().startsWith(prefix))
+                .forEach(entry -> selected.put(entry.getKey().substring(prefix.length()), entry.getValue()));
+        return selected;
+    }
+
+    private static <T> byte[] encodeValue(@Nullable T value, BiConsumer<T, ByteWriter> encoder) {
+        if (value == null) {
+            return REMOVED;
+        }
+        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+        encoder.accept(value, writer);
+        return writer.toByteArray();
+    }
+
+    /** Returns nothing for a removed value. {@code decoder} gets the value's format version. */
+    private static <T> Optional<T> decodeValue(byte[] value, BiFunction<ByteReader, Integer, T> decoder) {
+        ByteReader reader = new ByteReader(value);
+        return value.length == 0 ? Optional.empty() : Optional.of(decoder.apply(reader, readFormatVersion(reader)));
+    }
+
+    private static int readFormatVersion(ByteReader reader) {
+        return reader.readVersion("catalog entry", FORMAT_VERSION, FORMAT_VERSION);
     }
 }

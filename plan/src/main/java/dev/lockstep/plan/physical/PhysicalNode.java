@@ -2,11 +2,12 @@ package dev.lockstep.plan.physical;
 
 import dev.lockstep.core.DataType;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * One operator of a {@link PhysicalPlan} and the stream that it emits.
  *
- * @param id the index in {@link PhysicalPlan#nodes()}
+ * @param id unique in the plan
  * @param inputs the ids of the input nodes, each less than {@code id}
  * @param valueTypes the types of the output's value columns; for a sink, of the views' columns
  * @param measureTypes for each measure column of the output, the type of its finished sum
@@ -27,4 +28,11 @@ public record PhysicalNode(
         String fingerprint) {
     /** The stage of the sources. Stage 0 decodes the transactions and routes their changes to the tables. */
     public static final int SOURCE_STAGE = 1;
+
+    /** Returns this node with its own and its inputs' ids replaced. */
+    PhysicalNode mapIds(IntUnaryOperator mapper) {
+        List<Integer> newInputs = inputs.stream().map(mapper::applyAsInt).toList();
+        return new PhysicalNode(
+                mapper.applyAsInt(id), operator, newInputs, valueTypes, measureTypes, distribution, stage, fingerprint);
+    }
 }

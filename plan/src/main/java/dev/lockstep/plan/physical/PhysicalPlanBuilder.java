@@ -71,15 +71,7 @@ public final class PhysicalPlanBuilder {
         List<PhysicalNode> liveNodes = new ArrayList<>();
         for (PhysicalNode node : live.stream().mapToObj(nodes::get).toList()) {
             newIds[node.id()] = liveNodes.size();
-            liveNodes.add(new PhysicalNode(
-                    liveNodes.size(),
-                    node.operator(),
-                    node.inputs().stream().map(id -> newIds[id]).toList(),
-                    node.valueTypes(),
-                    node.measureTypes(),
-                    node.distribution(),
-                    node.stage(),
-                    node.fingerprint()));
+            liveNodes.add(node.mapIds(id -> newIds[id]));
         }
         return new PhysicalPlan(List.copyOf(liveNodes));
     }

@@ -4,41 +4,41 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.DataType;
 
-/**
- * The stored form of a {@link PhysicalPlan}: a format version and the nodes in order. The catalog that contains it
- * supplies the checksum.
- */
+/** The stored form of a {@link PhysicalPlan}'s nodes. The catalog that contains them supplies the checksum. */
 public final class PhysicalPlanCodec {
     private static final int FORMAT_VERSION = 5;
 
     private PhysicalPlanCodec() {}
 
-    public static byte[] encode(PhysicalPlan plan) {
-        return new ByteWriter()
-                .writeByte(FORMAT_VERSION)
-                .writeList(plan.nodes(), PhysicalPlanCodec::writeNode)
-                .toByteArray();
+    /** Decodes the plan of a catalog in format 2: a format version and all nodes, or no bytes at all. */
+    public static PhysicalPlan decodePlan(byte[] bytes) {
+        return bytes.length == 0
+                ? PhysicalPlan.EMPTY
+                : new PhysicalPlan(openReader(bytes).readList(PhysicalPlanCodec::readNode));
     }
 
-    /** Decodes a plan. An empty array is {@link PhysicalPlan#EMPTY}. */
-    public static PhysicalPlan decode(byte[] bytes) {
-        if (bytes.length == 0) {
-            return PhysicalPlan.EMPTY;
-        }
-        ByteReader reader = new ByteReader(bytes);
-        reader.checkVersion("physical plan", FORMAT_VERSION);
-        return new PhysicalPlan(reader.readList(PhysicalPlanCodec::readNode));
-    }
-
-    private static void writeNode(PhysicalNode node, ByteWriter writer) {
-        OperatorCodec.write(node.operator(), writer.writeVarint(node.id()))
+    public static byte[] encodeNode(PhysicalNode node) {
+        return OperatorCodec.write(
+                        node.operator(),
+                        new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(node.id()))
                 .writeIntList(node.inputs())
                 .writeList(node.valueTypes(), DataType::writeTo)
                 .writeList(node.measureTypes(), DataType::writeTo)
                 .writeBoolean(node.distribution().hashed())
                 .writeIntList(node.distribution().columns())
                 .writeVarint(node.stage())
-                .writeString(node.fingerprint());
+                .writeString(node.fingerprint())
+                .toByteArray();
+    }
+
+    public static PhysicalNode decodeNode(byte[] bytes) {
+        return readNode(openReader(bytes));
+    }
+
+    private static ByteReader openReader(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        reader.checkVersion("physical plan", FORMAT_VERSION);
+        return reader;
     }
 
     private static PhysicalNode readNode(ByteReader reader) {

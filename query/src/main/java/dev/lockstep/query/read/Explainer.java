@@ -7,7 +7,6 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.Waiter;
@@ -33,12 +32,13 @@ public record Explainer(Backend backend, Waiter waiter) {
                 List.copyOf(LogicalPlans.getScannedRelationIds(statement.plan())),
                 CatalogView.DEFAULT_HISTORY_RETENTION);
         Catalog catalog = current.buildNextVersion().putRelation(view).build();
-        return createRows(PlanPrinter.printView(Optimizer.optimize(catalog), catalog, view.id(), fetchStateBytes()));
+        return createRows(PlanPrinter.printView(
+                Optimizer.attachPlan(catalog).getPhysicalPlan(), catalog, view.id(), fetchStateBytes()));
     }
 
     public Rows explainView(ExplainView statement) {
         Catalog catalog = waiter.await(backend.fetchCatalog());
-        PhysicalPlan plan = PhysicalPlanCodec.decode(catalog.getPhysicalPlan());
+        PhysicalPlan plan = catalog.getPhysicalPlan();
         CatalogView view = statement.view();
         return createRows(
                 view == null

@@ -29,7 +29,7 @@ class CatalogChangeTest {
     @Test
     void encodesAndDecodesEveryObject() {
         catalog.execute("GRANT READ ON ALL TABLES TO alice");
-        Catalog original = catalog.getCatalog().withPhysicalPlan(new byte[] {1, 2});
+        Catalog original = catalog.getCatalog();
         byte[] bytes = CatalogCodec.encode(original);
         Catalog decoded = CatalogCodec.decode(bytes);
 

@@ -4,7 +4,6 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
-import dev.lockstep.plan.physical.PhysicalPlanCodec;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Clock;
@@ -98,12 +97,9 @@ final class DroppedViews {
         Set<String> unused = new TreeSet<>();
         Set<String> used = new HashSet<>();
         for (Catalog catalog : catalogs) {
-            if (catalog.getPhysicalPlan().length == 0) {
-                continue;
-            }
+
             BitSet usedIds = new BitSet();
-            for (PhysicalNode node :
-                    PhysicalPlanCodec.decode(catalog.getPhysicalPlan()).nodes().reversed()) {
+            for (PhysicalNode node : catalog.getPhysicalPlan().nodes().reversed()) {
                 if (usedIds.get(node.id()) || publishesAnyView(node, catalogs.getLast())) {
                     node.inputs().forEach(usedIds::set);
                     used.add(node.fingerprint());
