@@ -71,10 +71,10 @@ class ChangeSegmentBuilderTest {
     }
 
     private static long hashChunks(List<ChangeSegment> chunks) {
-        long hash = 0;
-        for (ChangeSegment chunk : chunks) {
-            hash = TransactionHashes.extendHash(hash, chunk);
-        }
-        return hash;
+        return chunks.stream()
+                .map(chunk -> TransactionHashes.hashSegment(chunk, tableId -> tableId))
+                .reduce(TransactionHashes::appendChunk)
+                .orElseThrow()
+                .getHashes()[0];
     }
 }

@@ -107,14 +107,17 @@ public final class LockstepClient implements AutoCloseable {
         return ((Message.ProducerState) reply.message()).lastSequence();
     }
 
-    /** Creates a producer that continues after the last transaction that was applied under producerId. */
+    /**
+     * Creates a producer that continues after the last transaction that was applied under producerId. It ends with
+     * {@code SEQUENCE_CONFLICT} if another producer with that id applies a transaction.
+     */
     public Producer createProducer(String producerId) {
-        return createProducer(producerId, getLastSequence(producerId) + 1);
+        return startProducer(producerId, getLastSequence(producerId) + 1, false);
     }
 
     /** Creates a producer that numbers its transactions from firstSequence, and so may repeat applied ones. */
     public Producer createProducer(String producerId, long firstSequence) {
-        return new Producer(new ProducerChannel(connector, producerId, firstSequence, highestTimestamp::accumulate));
+        return startProducer(producerId, firstSequence, true);
     }
 
     /** Starts a feed on a connection of its own, and returns at once. */
@@ -122,10 +125,15 @@ public final class LockstepClient implements AutoCloseable {
         return Subscription.start(connector, request, listener, highestTimestamp::accumulate);
     }
 
-    /** Closes all connections. Close producers first, so that their transactions are acknowledged. */
+    /** Closes all connections. Unacknowledged commits fail with {@code OUTCOME_UNKNOWN}, so close producers first. */
     @Override
     public void close() {
         connector.close();
+    }
+
+    private Producer startProducer(String producerId, long firstSequence, boolean isReplaying) {
+        return new Producer(
+                new ProducerChannel(connector, producerId, firstSequence, isReplaying, highestTimestamp::accumulate));
     }
 
     private QueryResult toQueryResult(RequestChannel.Reply reply) {

@@ -1,10 +1,16 @@
 package dev.lockstep.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * open, and while 32 MiB are unacknowledged.
  *
  * <p>A refusal by the cluster, such as a missing grant or a dropped table, ends the producer and fails every
- * unacknowledged commit. None of those transactions is applied by this producer.
+ * unacknowledged commit. The applied transactions are always a prefix of the committed ones. A failed commit is not
+ * applied, unless its code is {@code ALREADY_APPLIED}, after which the producer continues, or {@code OUTCOME_UNKNOWN}.
  */
 public final class Producer implements AutoCloseable {
     /** How long commits are collected into one segment while earlier ones are unacknowledged. */
@@ -33,7 +40,10 @@ public final class Producer implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
+
+    /** Guarded by its own monitor, so that the end of the producer need not wait for an open transaction. */
     private final List<CompletableFuture<Commit>> unsentCommits = new ArrayList<>();
+
     private @Nullable CompletableFuture<Commit> lastCommit;
     private boolean hasOpenChunks;
     /** Set by the linger timer when it finds a transaction open, so that the transaction's end sends the segment. */
@@ -43,6 +53,7 @@ public final class Producer implements AutoCloseable {
 
     Producer(ProducerChannel channel) {
         this.channel = channel;
+        channel.getEnd().thenAccept(this::failUnsentCommits);
     }
 
     /** Opens a transaction, which this thread must commit or close. Unsent commits wait while it is open. */
@@ -62,15 +73,12 @@ public final class Producer implements AutoCloseable {
                 .getFirst();
     }
 
-    /** Blocks until every committed transaction is acknowledged. */
+    /** Blocks until every committed transaction is applied, or throws the failure of the last one. */
     public void flush() {
         acquireLock();
-        CompletableFuture<Commit> commit = lastCommit;
-        sendCommitted();
+        CompletableFuture<?> completion = sendAll();
         lock.unlock();
-        if (commit != null) {
-            LockstepClient.awaitResult(commit);
-        }
+        LockstepClient.awaitResult(completion);
     }
 
     /** Flushes, then closes the connection. */
@@ -83,6 +91,12 @@ public final class Producer implements AutoCloseable {
         }
     }
 
+    /** Flushes for at most timeout, then closes the connection. Throws {@code OUTCOME_UNKNOWN} after the timeout. */
+    public void close(Duration timeout) {
+        channel.scheduleTask(this::abort, Math.max(1, TimeUnit.MICROSECONDS.convert(timeout)));
+        close();
+    }
+
     /** Closes the connection at once. Unacknowledged commits fail with {@code OUTCOME_UNKNOWN}. */
     public void abort() {
         channel.close();
@@ -93,6 +107,14 @@ public final class Producer implements AutoCloseable {
         if (draft == null) {
             draft = new ChangeDraft(table, builder);
             draftsByTableId.put(table.id(), draft);
+            channel.declareTable(table);
+        } else if (draft.getTable() != table && !draft.getTable().equals(table)) {
+            throw LockstepException.format(
+                    ErrorCode.HISTORY_MISMATCH,
+                    "tables \"%s\" and \"%s\" both have id=%d, so one is from another cluster or a discarded history",
+                    draft.getTable().name(),
+                    table.name(),
+                    table.id());
         }
         return draft;
     }
@@ -115,12 +137,17 @@ public final class Producer implements AutoCloseable {
         CompletableFuture<Commit> commit = new CompletableFuture<>();
         try {
             builder.commitTransaction();
-            unsentCommits.add(commit);
+            synchronized (unsentCommits) {
+                unsentCommits.add(commit);
+            }
             lastCommit = commit;
-            if (hasOpenChunks || isSendDue || builder.isFull()) {
+            if (hasOpenChunks
+                    || isSendDue
+                    || builder.isFull()
+                    || channel.getEnd().isDone()) {
                 hasOpenChunks = false;
                 sendCommitted();
-            } else if (unsentCommits.size() == 1) {
+            } else if (firstUnsentCommit == null) {
                 firstUnsentCommit = commit;
                 scheduleSend(commit, channel.isIdle() ? 0 : LINGER_MICROS);
             }
@@ -169,14 +196,37 @@ public final class Producer implements AutoCloseable {
     private void sendCommitted() {
         isSendDue = false;
         firstUnsentCommit = null;
-        if (!unsentCommits.isEmpty()) {
-            channel.sendSegment(builder.buildSegment().getBytes(), List.copyOf(unsentCommits));
-            unsentCommits.clear();
+        List<CompletableFuture<Commit>> commits = removeUnsentCommits();
+        if (!commits.isEmpty()) {
+            channel.sendSegment(builder.buildSegment().getBytes(), commits);
         }
     }
 
+    /** Sends the committed transactions, and returns a future that completes once the last of them is applied. */
+    private CompletableFuture<?> sendAll() {
+        sendCommitted();
+        return lastCommit == null
+                ? completedFuture(null)
+                : lastCommit.exceptionallyCompose(
+                        failure -> LockstepException.from(failure).getCode() == ErrorCode.ALREADY_APPLIED
+                                ? completedFuture(null)
+                                : failedFuture(failure));
+    }
+
+    private List<CompletableFuture<Commit>> removeUnsentCommits() {
+        synchronized (unsentCommits) {
+            List<CompletableFuture<Commit>> commits = List.copyOf(unsentCommits);
+            unsentCommits.clear();
+            return commits;
+        }
+    }
+
+    private void failUnsentCommits(LockstepException cause) {
+        removeUnsentCommits().forEach(commit -> commit.completeExceptionally(cause));
+    }
+
     private void scheduleSend(CompletableFuture<Commit> firstCommit, long delayMicros) {
-        channel.getEventLoop().schedule(() -> sendIfUnsent(firstCommit), delayMicros, TimeUnit.MICROSECONDS);
+        channel.scheduleTask(() -> sendIfUnsent(firstCommit), delayMicros);
     }
 
     /** Runs on the event loop, which must not wait for the lock. */

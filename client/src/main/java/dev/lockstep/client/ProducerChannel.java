@@ -3,56 +3,64 @@ package dev.lockstep.client;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
+import dev.lockstep.client.session.ProducerProtocol;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a producer's segments and keeps them until they are acknowledged. After a failover it sends all of them again
- * with their original sequence numbers, and the cluster discards the repetitions.
- */
-final class ProducerChannel implements Connection.Handler {
+/** Runs a {@link ProducerProtocol} on an event loop and a connection, and blocks its callers while it keeps too much. */
+final class ProducerChannel implements Connection.Handler, ProducerProtocol.Listener {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
 
     /** A producer stays through a stall of the whole cluster, since every failover repeats work. */
     private static final long STALL_TIMEOUT_MILLIS = 5000;
 
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     private final String producerId;
     private final LongConsumer timestampObserver;
     private final EventLoop eventLoop;
     private final Connection connection;
-    private final SendWindow window;
+    private final ProducerProtocol protocol;
     private final Object capacityMonitor = new Object();
-    /** The sequence number of the oldest submission's first transaction. */
-    private long firstSequence;
-
+    private final CompletableFuture<LockstepException> end = new CompletableFuture<>();
     private long lastSendNanos = System.nanoTime();
     private boolean isSendScheduled;
 
-    private volatile long unacknowledgedBytes;
-    private volatile @Nullable LockstepException failure;
+    /** The size of the unfinished transaction's chunks. Guarded by the producer's lock. */
+    private long openChunkBytes;
 
-    ProducerChannel(Connector connector, String producerId, long firstSequence, LongConsumer timestampObserver) {
+    private volatile long unacknowledgedBytes;
+
+    ProducerChannel(
+            Connector connector,
+            String producerId,
+            long firstSequence,
+            boolean isReplaying,
+            LongConsumer timestampObserver) {
         this.producerId = producerId;
-        this.firstSequence = firstSequence;
         this.timestampObserver = timestampObserver;
         this.eventLoop = connector.selectEventLoop();
+        this.protocol =
+                new ProducerProtocol(producerId, firstSequence, RANDOM.nextLong(1, Long.MAX_VALUE), isReplaying, this);
         this.connection = new Connection(connector, eventLoop, this);
-        this.window = new SendWindow(connection::send);
-        eventLoop.execute(connection::open);
-    }
-
-    EventLoop getEventLoop() {
-        return eventLoop;
+        connection.start();
     }
 
     boolean isIdle() {
         return unacknowledgedBytes == 0;
+    }
+
+    /** Returns a future of the failure that ends the producer. */
+    CompletableFuture<LockstepException> getEnd() {
+        return end;
     }
 
     /** Blocks while too much is unacknowledged, and throws the failure that has ended the producer, if any. */
@@ -60,8 +68,8 @@ final class ProducerChannel implements Connection.Handler {
         if (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
             awaitAcknowledgments();
         }
-        LockstepException cause = failure;
-        if (cause != null) {
+        if (end.isDone()) {
+            LockstepException cause = end.join();
             throw new LockstepException(
                     cause.getCode(), "producer=%s has ended: %s".formatted(producerId, cause.getMessage()), cause);
         }
@@ -70,7 +78,7 @@ final class ProducerChannel implements Connection.Handler {
     private void awaitAcknowledgments() {
         try {
             synchronized (capacityMonitor) {
-                while (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES && failure == null) {
+                while (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES && !end.isDone()) {
                     capacityMonitor.wait();
                 }
             }
@@ -81,41 +89,62 @@ final class ProducerChannel implements Connection.Handler {
         }
     }
 
+    void declareTable(TableDefinition table) {
+        scheduleTask(() -> protocol.declareTable(table), 0);
+    }
+
     /** Sends a chunk of a transaction that a later segment completes. */
-    void sendChunk(byte[] segment) {
-        eventLoop.execute(() -> {
-            window.addChunk(segment, List.of());
-            sendWaiting();
-        });
+    void sendChunk(byte[] chunk) {
+        openChunkBytes += chunk.length;
+        queueSegment(chunk, List.of());
     }
 
     void discardChunks() {
-        eventLoop.execute(window::discardOpenSubmission);
+        openChunkBytes = 0;
+        scheduleTask(protocol::discardChunks, 0);
     }
 
     void sendSegment(byte[] segment, List<CompletableFuture<Commit>> commits) {
-        addUnacknowledgedBytes(segment.length);
-        eventLoop.execute(() -> {
-            addUnacknowledgedBytes(window.addChunk(segment, commits).sizeBytes - segment.length);
-            sendWaiting();
-        });
+        releaseBytes(-openChunkBytes - segment.length);
+        openChunkBytes = 0;
+        queueSegment(segment, commits);
     }
 
     void close() {
-        eventLoop.execute(() -> {
-            connection.close();
-            failSubmissions(new LockstepException(ErrorCode.OUTCOME_UNKNOWN, "the producer is closed"));
-        });
+        scheduleTask(
+                () -> protocol.abort(new LockstepException(ErrorCode.OUTCOME_UNKNOWN, "the producer is closed")), 0);
+    }
+
+    /** Runs task on the event loop after delayMicros. Returns false instead if the client is closed. */
+    boolean scheduleTask(Runnable task, long delayMicros) {
+        try {
+            if (delayMicros == 0) {
+                eventLoop.execute(task);
+            } else {
+                eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+            }
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
+    }
+
+    private void queueSegment(byte[] segment, List<CompletableFuture<Commit>> commits) {
+        Runnable task = () -> {
+            protocol.addSegment(segment, commits);
+            sendWaiting();
+        };
+        if (!scheduleTask(task, 0)) {
+            end.thenAccept(cause -> commits.forEach(commit -> commit.completeExceptionally(cause)));
+        }
     }
 
     private void sendWaiting() {
-        if (failure != null) {
-            failSubmissions(failure);
-        } else if (connection.isOpen() && window.hasWaitingSubmission()) {
-            long delayNanos = lastSendNanos + window.getSpacingNanos() - System.nanoTime();
+        if (protocol.hasSendableSegment()) {
+            long delayNanos = lastSendNanos + protocol.getSpacingNanos() - System.nanoTime();
             if (delayNanos <= 0) {
                 lastSendNanos = System.nanoTime();
-                window.sendWaiting();
+                protocol.sendWaiting();
             } else if (!isSendScheduled) {
                 isSendScheduled = true;
                 eventLoop.schedule(this::sendAfterSpacing, delayNanos, TimeUnit.NANOSECONDS);
@@ -128,18 +157,29 @@ final class ProducerChannel implements Connection.Handler {
         sendWaiting();
     }
 
-    private void addUnacknowledgedBytes(long byteCount) {
+    @Override
+    public void sendMessage(Message message) {
+        connection.send(message);
+    }
+
+    @Override
+    public void releaseBytes(long sizeBytes) {
         synchronized (capacityMonitor) {
-            unacknowledgedBytes += byteCount;
+            unacknowledgedBytes -= sizeBytes;
             capacityMonitor.notifyAll();
         }
     }
 
     @Override
+    public void handleEnd(LockstepException cause) {
+        connection.close();
+        end.complete(cause);
+        releaseBytes(0);
+    }
+
+    @Override
     public void handleOpen() {
-        connection.send(new Message.OpenProducer(producerId, firstSequence));
-        window.rewind();
-        window.sendWaiting();
+        protocol.handleOpen();
     }
 
     @Override
@@ -149,41 +189,21 @@ final class ProducerChannel implements Connection.Handler {
 
     @Override
     public void handleMessage(Message message) {
-        SendWindow.Submission oldest = window.findOldestInFlight();
-        if (oldest == null || !(message instanceof Message.Acknowledgment acknowledgment)) {
-            throw Connection.createUnexpectedMessageError(message);
+        if (message instanceof Message.Acknowledgment acknowledgment) {
+            connection.recordProgress();
+            timestampObserver.accept(acknowledgment.timestamp());
         }
-        connection.recordProgress();
-        timestampObserver.accept(acknowledgment.timestamp());
-        for (int offset = 0; offset < acknowledgment.transactionCount(); offset++) {
-            int index = oldest.acknowledgedCount++;
-            oldest.commits
-                    .get(index)
-                    .complete(new Commit(
-                            firstSequence + index, acknowledgment.timestamp(), acknowledgment.firstIndex() + offset));
-        }
-        if (oldest.acknowledgedCount == oldest.commits.size()) {
-            window.removeOldestInFlight();
-            firstSequence += oldest.commits.size();
-            addUnacknowledgedBytes(-oldest.sizeBytes);
-            sendWaiting();
-        }
+        protocol.handleMessage(message);
+        sendWaiting();
     }
 
     @Override
     public void handleDisconnect(LockstepException cause) {
-        if (!cause.getCode().isRetryable()) {
-            failSubmissions(cause);
-        } else if (eventLoop.isShuttingDown()) {
-            failSubmissions(new LockstepException(ErrorCode.OUTCOME_UNKNOWN, "the client is closed"));
-        }
+        protocol.handleDisconnect(cause);
     }
 
-    private void failSubmissions(LockstepException cause) {
-        failure = cause;
-        for (SendWindow.Submission submission : window.removeAll()) {
-            submission.commits.forEach(commit -> commit.completeExceptionally(cause));
-            addUnacknowledgedBytes(submission.commits.isEmpty() ? 0 : -submission.sizeBytes);
-        }
+    @Override
+    public void handleClientClose() {
+        protocol.abort(new LockstepException(ErrorCode.OUTCOME_UNKNOWN, "the client is closed"));
     }
 }

@@ -53,11 +53,6 @@ final class RequestChannel implements Connection.Handler {
     RequestChannel(Connector connector) {
         this.connector = connector;
         this.eventLoop = connector.selectEventLoop();
-        // Between two connection attempts there is no socket whose close would fail the requests.
-        eventLoop
-                .terminationFuture()
-                .addListener(
-                        _ -> handleDisconnect(new LockstepException(ErrorCode.UNAVAILABLE, "the client is closed")));
     }
 
     CompletableFuture<Reply> sendRead(LongFunction<Message> messageFactory, Duration timeout) {
@@ -70,29 +65,39 @@ final class RequestChannel implements Connection.Handler {
     }
 
     private CompletableFuture<Reply> submitRequest(Request request, Duration timeout) {
-        eventLoop.execute(() -> {
+        try {
+            connector.runIfOpen(() -> eventLoop.execute(() -> addRequest(request, timeout)));
+        } catch (LockstepException closed) {
+            request.reply.completeExceptionally(closed);
+        }
+        return request.reply.copy();
+    }
+
+    private void addRequest(Request request, Duration timeout) {
+        try {
             if (requestsById.size() >= MAX_OUTSTANDING_COUNT) {
-                request.reply.completeExceptionally(LockstepException.format(
+                throw LockstepException.format(
                         ErrorCode.OVERLOADED,
                         "the client has its limit of %d requests outstanding",
-                        MAX_OUTSTANDING_COUNT));
-                return;
+                        MAX_OUTSTANDING_COUNT);
             }
-            long requestId = ++lastRequestId;
-            requestsById.put(requestId, request);
-            var timer =
-                    eventLoop.schedule(() -> expireRequest(request, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
-            request.reply.whenComplete((_, _) -> {
-                timer.cancel(false);
-                requestsById.remove(requestId);
-            });
             if (connection == null) {
-                connection = new Connection(connector, eventLoop, this);
-                connection.open();
+                Connection started = new Connection(connector, eventLoop, this);
+                started.start();
+                connection = started;
             }
-            transmitRequest(requestId, request);
+        } catch (LockstepException refusal) {
+            request.reply.completeExceptionally(refusal);
+            return;
+        }
+        long requestId = ++lastRequestId;
+        requestsById.put(requestId, request);
+        var timer = eventLoop.schedule(() -> expireRequest(request, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        request.reply.whenComplete((_, _) -> {
+            timer.cancel(false);
+            requestsById.remove(requestId);
         });
-        return request.reply.copy();
+        transmitRequest(requestId, request);
     }
 
     private void transmitRequest(long requestId, Request request) {
@@ -156,8 +161,16 @@ final class RequestChannel implements Connection.Handler {
 
     @Override
     public void handleDisconnect(LockstepException cause) {
+        failSentRequests(cause, !cause.getCode().isRetryable());
+    }
+
+    @Override
+    public void handleClientClose() {
+        failSentRequests(new LockstepException(ErrorCode.UNAVAILABLE, "the client is closed"), true);
+    }
+
+    private void failSentRequests(LockstepException cause, boolean isFatal) {
         lastFailure = cause;
-        boolean isFatal = !cause.getCode().isRetryable() || eventLoop.isShuttingDown();
         if (isFatal) {
             connection = null;
         }

@@ -41,7 +41,7 @@ public final class Subscription implements AutoCloseable {
             SubscriptionListener listener,
             LongConsumer timestampObserver) {
         Subscription subscription = new Subscription(connector, request, listener, timestampObserver);
-        subscription.eventLoop.execute(subscription.connection::open);
+        subscription.connection.start();
         return subscription;
     }
 
@@ -72,10 +72,10 @@ public final class Subscription implements AutoCloseable {
 
     @Override
     public void close() {
-        if (eventLoop.inEventLoop() || eventLoop.isShuttingDown()) {
+        if (eventLoop.inEventLoop()) {
             connection.close();
             completion.complete(null);
-        } else {
+        } else if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(this::close);
         }
     }
@@ -133,10 +133,13 @@ public final class Subscription implements AutoCloseable {
         }
 
         @Override
+        public void handleClientClose() {
+            completion.complete(null);
+        }
+
+        @Override
         public void handleDisconnect(LockstepException cause) {
-            if (eventLoop.isShuttingDown()) {
-                completion.complete(null);
-            } else if (cause.getCode().isRetryable()) {
+            if (cause.getCode().isRetryable()) {
                 listener.handleReconnect(cause);
             } else {
                 completion.completeExceptionally(cause);

@@ -92,7 +92,12 @@ public final class Transaction implements AutoCloseable {
     private Transaction startChange(ChangeKind nextKind, TableDefinition table) {
         finishChange();
         kind = nextKind;
-        draft = producer.getDraft(table);
+        try {
+            draft = producer.getDraft(table);
+        } catch (LockstepException failure) {
+            close();
+            throw failure;
+        }
         return this;
     }
 

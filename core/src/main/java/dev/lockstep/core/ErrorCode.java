@@ -65,6 +65,8 @@ public enum ErrorCode {
     CURSOR_EXPIRED(303, "72000", Category.INPUT),
     VIEW_DROPPED(304, "42P01", Category.INPUT),
     TIMESTAMP_COMPACTED(305, "72000", Category.INPUT),
+    PRODUCER_RETIRED(310, "55000", Category.INPUT),
+    HISTORY_MISMATCH(311, "55000", Category.INPUT),
 
     // Conditions that a retry can fix.
     UNAVAILABLE(400, "57P03", Category.RETRYABLE),

@@ -40,6 +40,15 @@ public record TableDefinition(int id, String name, List<Column> columns, List<In
                 ErrorCode.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist", columnName, name);
     }
 
+    /** Returns a hash of everything but the id. */
+    public long computeSchemaHash() {
+        ByteWriter writer = new ByteWriter()
+                .writeString(name)
+                .writeList(columns, Column::writeTo)
+                .writeIntList(primaryKey);
+        return Hashing.hashBytes(writer.getArray(), 0, writer.getSize());
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(id).writeString(name);
         writer.writeList(columns, Column::writeTo);

@@ -16,6 +16,8 @@ final class TcpProxy implements AutoCloseable {
     private final int targetPort;
     private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
+    private volatile boolean isDiscardingReplies;
+
     TcpProxy(int targetPort) throws IOException {
         this.targetPort = targetPort;
         Thread.startVirtualThread(this::acceptConnections);
@@ -32,6 +34,17 @@ final class TcpProxy implements AutoCloseable {
     /** Delivers what was held, also for clients that have left meanwhile. */
     void resume() {
         resumption.complete(null);
+    }
+
+    /** Forwards the clients' bytes but discards the gateway's, until the next {@link #restoreReplies}. */
+    void discardReplies() {
+        isDiscardingReplies = true;
+    }
+
+    /** Closes the connections that have lost replies, and forwards those of new ones. */
+    void restoreReplies() throws IOException {
+        dropConnections();
+        isDiscardingReplies = false;
     }
 
     void dropConnections() throws IOException {
@@ -53,20 +66,22 @@ final class TcpProxy implements AutoCloseable {
                 Socket client = listener.accept();
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
                 sockets.addAll(List.of(client, server));
-                Thread.startVirtualThread(() -> forwardBytes(client, server));
-                Thread.startVirtualThread(() -> forwardBytes(server, client));
+                Thread.startVirtualThread(() -> forwardBytes(client, server, false));
+                Thread.startVirtualThread(() -> forwardBytes(server, client, true));
             }
         } catch (IOException _) {
             // The proxy is closed.
         }
     }
 
-    private void forwardBytes(Socket source, Socket target) {
+    private void forwardBytes(Socket source, Socket target, boolean isReply) {
         byte[] buffer = new byte[1 << 16];
         try (target) {
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 resumption.join();
-                target.getOutputStream().write(buffer, 0, count);
+                if (!isReply || !isDiscardingReplies) {
+                    target.getOutputStream().write(buffer, 0, count);
+                }
             }
         } catch (IOException _) {
             // One side has closed.

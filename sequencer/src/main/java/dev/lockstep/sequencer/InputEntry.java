@@ -3,6 +3,7 @@ package dev.lockstep.sequencer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +15,37 @@ import org.jspecify.annotations.Nullable;
  * @param transactionCount the number of transactions, including the skipped ones
  * @param skipCount how many leading transactions were applied earlier and must be ignored
  * @param chunks the change segments: one, or several for a single large transaction
+ * @param streamId identifies the sender's ordered stream, or is 0; the admitted entry does not keep it
+ * @param isChained whether the entry may only follow an entry of its own stream, whose outcome the sender does not know
  */
 public record InputEntry(
-        @Nullable String producer, long firstSequence, int transactionCount, int skipCount, List<BlobSlice> chunks) {
+        @Nullable String producer,
+        long firstSequence,
+        int transactionCount,
+        int skipCount,
+        List<BlobSlice> chunks,
+        @Tag(6) long streamId,
+        @Tag(7) boolean isChained) {
     public InputEntry {
         checkArgument(
                 skipCount >= 0 && skipCount < transactionCount,
                 "skipCount=%s must be in [0, transactionCount=%s)",
                 skipCount,
                 transactionCount);
+    }
+
+    public InputEntry(
+            @Nullable String producer,
+            long firstSequence,
+            int transactionCount,
+            int skipCount,
+            List<BlobSlice> chunks) {
+        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false);
+    }
+
+    public InputEntry withStream(long newStreamId, boolean isChainedToStream) {
+        return new InputEntry(
+                producer, firstSequence, transactionCount, skipCount, chunks, newStreamId, isChainedToStream);
     }
 
     public long getFirstAppliedSequence() {

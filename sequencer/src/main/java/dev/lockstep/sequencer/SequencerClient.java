@@ -2,6 +2,8 @@ package dev.lockstep.sequencer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
 import dev.lockstep.sequencer.protocol.CatalogChange;
@@ -13,6 +15,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.ProducerRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -110,6 +113,32 @@ public final class SequencerClient {
         return readProducerPages(new ProducerRequest(producer, fromSequence, toSequence), new ArrayList<>());
     }
 
+    /** Makes the sequencers refuse all further entries of a stream. Returns false if the producer has applied sequence. */
+    public CompletableFuture<Boolean> fenceStream(String producer, long streamId, long sequence) {
+        return channel.call(
+                        SequencerProtocol.FENCE_STREAM,
+                        () -> new Command.FenceStream(producer, streamId, sequence),
+                        Policy.WRITE)
+                .thenApply(SequencerProtocol.CommandResponse::isApplied);
+    }
+
+    public CompletableFuture<ProducerList> listProducers(String prefix) {
+        return readFromLeader(SequencerProtocol.LIST_PRODUCERS, new SequencerProtocol.ProducerPrefix(prefix));
+    }
+
+    /** Deletes the producers whose ids start with {@code prefix}, and refuses such ids from then on. */
+    public CompletableFuture<Void> retireProducers(String prefix) {
+        return channel.call(
+                        SequencerProtocol.RETIRE_PRODUCERS,
+                        () -> new SequencerProtocol.ProducerPrefix(prefix),
+                        Policy.WRITE)
+                .thenAccept(response -> {
+                    if (!response.isApplied()) {
+                        throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "no producer has prefix=%s", prefix);
+                    }
+                });
+    }
+
     /** Reads the newest timestamp linearizably. Concurrent calls share one quorum read that starts after them. */
     public CompletableFuture<StrictTimestamp> getStrictTimestamp() {
         return strictReads.readTimestamp();
@@ -198,12 +227,17 @@ public final class SequencerClient {
     private CompletableFuture<ProducerHistory> readProducerPages(
             ProducerRequest request, List<SequencedEntry> entries) {
         return readFromLeader(SequencerProtocol.GET_PRODUCER, request).thenCompose(page -> {
+            if (page.entries().isEmpty()
+                    || page.entries().getFirst().entry().getFirstAppliedSequence() > request.fromSequence()) {
+                // Records were truncated since the previous page, and the result must be consecutive.
+                entries.clear();
+            }
             entries.addAll(page.entries());
             long endSequence = page.entries().isEmpty()
                     ? Long.MAX_VALUE
                     : page.entries().getLast().entry().getLastSequence();
             return endSequence >= Math.min(request.toSequence(), page.lastSequence())
-                    ? completedFuture(new ProducerHistory(page.lastSequence(), entries))
+                    ? completedFuture(page.withEntries(entries))
                     : readProducerPages(
                             new ProducerRequest(request.producer(), endSequence + 1, request.toSequence()), entries);
         });

@@ -15,6 +15,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.raft.RaftReplica;
 import dev.lockstep.sequencer.state.CatalogHistory;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -183,6 +184,10 @@ public final class SequencerNode {
     }
 
     private void registerWriteHandlers() {
+        serve(SequencerProtocol.FENCE_STREAM, Leadership::commitCommand);
+        serve(
+                SequencerProtocol.RETIRE_PRODUCERS,
+                (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));
         serve(
                 SequencerProtocol.SUBMIT,
                 (leader, submission) -> leader.getIssuer().submitInput(submission));
@@ -207,6 +212,9 @@ public final class SequencerNode {
                 SequencerProtocol.GET_PRODUCER,
                 (leader, request) -> leader.readLinearizably(
                         () -> state.readProducer(request.producer(), request.fromSequence(), request.toSequence())));
+        serve(
+                SequencerProtocol.LIST_PRODUCERS,
+                (leader, request) -> leader.readLinearizably(() -> state.listProducers(request.prefix())));
         serve(
                 SequencerProtocol.FETCH_RECORDS,
                 (_, request) -> completedFuture(

@@ -35,7 +35,7 @@ class LogLifecycleTest {
         assertThat(cluster.countCopies(pinned)).isEqualTo(3);
         assertThat(cluster.waitForFailure(cluster.client.fetchRecords(0, 1))).isEqualTo(ErrorCode.TIMESTAMP_COMPACTED);
         assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 1)))
-                .isEqualTo(new ProducerHistory(1, List.of()));
+                .isEqualTo(new ProducerHistory(1, 0, 0, List.of()));
         assertThat(updateWorkerState(cluster, timestamp, List.of(pinned, sequencedBlob)))
                 .isFalse();
     }

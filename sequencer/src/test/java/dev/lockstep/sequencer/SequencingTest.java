@@ -47,7 +47,7 @@ class SequencingTest {
         SequencedEntry sequencedRetry = new SequencedEntry(retryOutcome.timestamp(), 0, retry);
         assertThat(cluster.waitFor(client.getProducer("producer", 3, 4)))
                 .isEqualTo(new ProducerHistory(
-                        5, List.of(new SequencedEntry(firstOutcome.timestamp(), 0, first), sequencedRetry)));
+                        5, 0, 0, List.of(new SequencedEntry(firstOutcome.timestamp(), 0, first), sequencedRetry)));
         assertThat(cluster.waitFor(client.getProducer("producer", 4, 9)).entries())
                 .containsExactly(sequencedRetry);
     }

@@ -36,6 +36,9 @@ public final class Connection {
         /** Reports a lost connection or failed attempt. Another attempt follows if the cause is retryable. */
         void handleDisconnect(LockstepException cause);
 
+        /** Reports that the client has been closed. No other call follows. */
+        void handleClientClose();
+
         /** Returns how long a responsive gateway may publish no timestamp before the connection tries another. */
         default long getStallTimeoutMillis() {
             return STALL_TIMEOUT_MILLIS;
@@ -68,8 +71,21 @@ public final class Connection {
                 message.getClass().getSimpleName());
     }
 
-    public void open() {
-        if (!isClosed && !eventLoop.isShuttingDown()) {
+    /** Starts connecting, or throws if the client is closed. Thread-safe. */
+    public void start() {
+        connector.addConnection(this, () -> eventLoop.execute(this::open));
+    }
+
+    /** Closes the connection because the client is closed. Thread-safe. */
+    void shutDown() {
+        eventLoop.execute(() -> {
+            close();
+            handler.handleClientClose();
+        });
+    }
+
+    private void open() {
+        if (!isClosed) {
             Attempt next = new Attempt(connector.selectGateway());
             attempt = next;
             next.connect();
@@ -101,6 +117,7 @@ public final class Connection {
 
     public void close() {
         isClosed = true;
+        connector.removeConnection(this);
         if (attempt != null) {
             attempt.abandon();
         }
@@ -222,6 +239,8 @@ public final class Connection {
                 connector.recordFailure(gateway);
                 detector.recordFailure();
                 scheduleAttempt();
+            } else {
+                close();
             }
             handler.handleDisconnect(cause);
         }

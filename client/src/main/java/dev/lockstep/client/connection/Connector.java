@@ -2,6 +2,8 @@ package dev.lockstep.client.connection;
 
 import dev.lockstep.client.protocol.FrameDecoder;
 import dev.lockstep.client.protocol.Sockets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,20 +12,25 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Opens sockets for all the connections of a client, and steers them away from gateways that have just failed. */
 public final class Connector implements AutoCloseable {
     private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int MAX_FRAME_BYTES = 256 << 20;
+    private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
     private final List<InetSocketAddress> gateways;
     private final ScramClient scramClient;
@@ -32,6 +39,8 @@ public final class Connector implements AutoCloseable {
     private final AtomicInteger nextGatewayIndex =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private final Map<InetSocketAddress, Long> failureNanosByGateway = new ConcurrentHashMap<>();
+    private final Set<Connection> connections = new HashSet<>();
+    private boolean isClosed;
 
     public Connector(
             List<InetSocketAddress> gateways,
@@ -113,8 +122,34 @@ public final class Connector implements AutoCloseable {
                 .connect(gateway);
     }
 
+    /** Runs action, which may queue tasks on the event loops, or throws if the client is closed. */
+    public synchronized void runIfOpen(Runnable action) {
+        if (isClosed) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "the client is closed");
+        }
+        action.run();
+    }
+
+    synchronized void addConnection(Connection connection, Runnable opener) {
+        runIfOpen(opener);
+        connections.add(connection);
+    }
+
+    synchronized void removeConnection(Connection connection) {
+        connections.remove(connection);
+    }
+
+    /** Closes all connections and, unless it is called by a callback, waits until their futures are complete. */
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        synchronized (this) {
+            isClosed = true;
+            connections.forEach(Connection::shutDown);
+            connections.clear();
+        }
+        var termination = eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        if (StreamSupport.stream(eventLoops.spliterator(), false).noneMatch(EventExecutor::inEventLoop)) {
+            termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * carries any number of pipelined requests, and at most one producer or one feed.
  */
 public sealed interface Message {
-    int PROTOCOL_VERSION = 2;
+    int PROTOCOL_VERSION = 3;
 
     /** The request id of a {@link Failure} that ends the whole connection. */
     long CONNECTION_REQUEST_ID = 0;
@@ -62,8 +62,20 @@ public sealed interface Message {
     /** Gateway: ends a {@link Query} or {@link Execute} with the columns of each result. */
     record ResultEnd(long requestId, long timestamp, List<List<Column>> schemas) implements Message {}
 
-    /** Client: numbers the transactions that follow from firstSequence. */
-    record OpenProducer(String producerId, long firstSequence) implements Message {}
+    /**
+     * Client: numbers the transactions that follow from firstSequence.
+     *
+     * @param streamId a random number that is the same on all connections of one producer instance
+     * @param replayEndSequence the last applied sequence number when the instance started, or null if it replays nothing
+     */
+    record OpenProducer(
+            String producerId,
+            long firstSequence,
+            long streamId,
+            @Nullable Long replayEndSequence) implements Message {}
+
+    /** Client: the following segments use tableId for the table with this {@link TableDefinition#computeSchemaHash}. */
+    record DeclareTable(int tableId, long schemaHash) implements Message {}
 
     /** Client: a change segment. If isPartial, it is a chunk of one transaction that the next message continues. */
     record Append(boolean isPartial, byte[] segment) implements Message {}
@@ -73,6 +85,15 @@ public sealed interface Message {
 
     /** Gateway: the next transactionCount transactions are saved, with consecutive indexes in one timestamp. */
     record Acknowledgment(int transactionCount, long timestamp, int firstIndex) implements Message {}
+
+    /** Gateway: the next transactionCount transactions were applied earlier, at positions that are no longer kept. */
+    record AlreadyApplied(int transactionCount) implements Message {}
+
+    /**
+     * Gateway: ends a producer. This connection applies none of the unacknowledged transactions, and with
+     * coversEarlierConnections no other does.
+     */
+    record Refusal(ErrorCode code, String message, boolean coversEarlierConnections) implements Message {}
 
     record Subscribe(
             List<ViewFilter> views, @Nullable Long afterTimestamp, long minIntervalMillis, boolean isCursorResumable)

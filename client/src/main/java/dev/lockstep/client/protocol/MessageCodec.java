@@ -3,8 +3,10 @@ package dev.lockstep.client.protocol;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.protocol.Message.Acknowledgment;
+import dev.lockstep.client.protocol.Message.AlreadyApplied;
 import dev.lockstep.client.protocol.Message.Append;
 import dev.lockstep.client.protocol.Message.Authentication;
+import dev.lockstep.client.protocol.Message.DeclareTable;
 import dev.lockstep.client.protocol.Message.DescribeTable;
 import dev.lockstep.client.protocol.Message.EncodedRows;
 import dev.lockstep.client.protocol.Message.Execute;
@@ -17,6 +19,7 @@ import dev.lockstep.client.protocol.Message.Hello;
 import dev.lockstep.client.protocol.Message.OpenProducer;
 import dev.lockstep.client.protocol.Message.ProducerState;
 import dev.lockstep.client.protocol.Message.Query;
+import dev.lockstep.client.protocol.Message.Refusal;
 import dev.lockstep.client.protocol.Message.ResultEnd;
 import dev.lockstep.client.protocol.Message.ResultPage;
 import dev.lockstep.client.protocol.Message.Rollback;
@@ -151,8 +154,12 @@ public final class MessageCodec {
         registerType(
                 20,
                 OpenProducer.class,
-                (message, out) -> out.writeString(message.producerId()).writeVarint(message.firstSequence()),
-                in -> new OpenProducer(in.readString(), in.readVarint()));
+                (message, out) -> out.writeString(message.producerId())
+                        .writeVarint(message.firstSequence())
+                        .writeLong(message.streamId())
+                        .writeNullable(message.replayEndSequence(), MessageCodec::writeLong),
+                in -> new OpenProducer(
+                        in.readString(), in.readVarint(), in.readLong(), in.readNullable(ByteReader::readVarint)));
         registerType(
                 21,
                 Append.class,
@@ -166,6 +173,23 @@ public final class MessageCodec {
                         .writeVarint(message.timestamp())
                         .writeVarint(message.firstIndex()),
                 in -> new Acknowledgment(in.readVarintAsInt(), in.readVarint(), in.readVarintAsInt()));
+        registerType(
+                24,
+                DeclareTable.class,
+                (message, out) -> out.writeVarint(message.tableId()).writeLong(message.schemaHash()),
+                in -> new DeclareTable(in.readVarintAsInt(), in.readLong()));
+        registerType(
+                25,
+                AlreadyApplied.class,
+                (message, out) -> out.writeVarint(message.transactionCount()),
+                in -> new AlreadyApplied(in.readVarintAsInt()));
+        registerType(
+                26,
+                Refusal.class,
+                (message, out) -> out.writeVarint(message.code().getId())
+                        .writeString(message.message())
+                        .writeBoolean(message.coversEarlierConnections()),
+                in -> new Refusal(ErrorCode.fromId(in.readVarintAsInt()), in.readString(), in.readBoolean()));
     }
 
     private static void registerFeedTypes() {

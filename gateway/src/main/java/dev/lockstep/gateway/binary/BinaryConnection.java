@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of the binary protocol: authentication, heartbeats and dispatch. Confined to its event loop. */
-final class BinaryConnection extends ChannelDuplexHandler {
+final class BinaryConnection extends ChannelDuplexHandler implements ProducerSession.Peer {
     /** The largest frame that a client may send. */
     private static final int MAX_FRAME_BYTES = 16 << 20;
 
@@ -71,13 +71,13 @@ final class BinaryConnection extends ChannelDuplexHandler {
         return userName;
     }
 
-    /** Thread-safe. */
-    void sendMessage(Message message) {
+    @Override
+    public void sendMessage(Message message) {
         channel.writeAndFlush(FrameEncoder.encodeFrame(message, channel.alloc()), channel.voidPromise());
     }
 
-    /** Runs continuation on the event loop with an up-to-date catalog. Any failure ends the connection. */
-    void fetchCatalog(Consumer<Catalog> continuation) {
+    @Override
+    public void fetchCatalog(Consumer<Catalog> continuation) {
         context.gateway()
                 .fetchCatalog()
                 .thenAcceptAsync(
@@ -95,13 +95,34 @@ final class BinaryConnection extends ChannelDuplexHandler {
                         channel.eventLoop());
     }
 
-    /** Reports failure and lets the client close, because closing with unread input could discard the report. */
     void failConnection(LockstepException failure) {
+        sendLastMessage(Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure));
+    }
+
+    @Override
+    public void endConnection(Message lastMessage) {
+        channel.eventLoop().execute(() -> sendLastMessage(lastMessage));
+    }
+
+    /** Sends message and lets the client close, because closing with unread input could discard the message. */
+    private void sendLastMessage(Message message) {
         if (state != State.FAILED) {
             state = State.FAILED;
-            sendMessage(Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure));
-            channel.config().setAutoRead(true);
+            sendMessage(message);
+            updateReading();
             channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Also pauses the input of a client that does not read its replies. */
+    @Override
+    public void updateReading() {
+        if (channel.eventLoop().inEventLoop()) {
+            channel.config()
+                    .setAutoRead(state == State.FAILED
+                            || (channel.isWritable() && (producer == null || producer.isReadyForInput())));
+        } else {
+            channel.eventLoop().execute(this::updateReading);
         }
     }
 
@@ -121,13 +142,10 @@ final class BinaryConnection extends ChannelDuplexHandler {
         }
     }
 
-    /** A client that does not read its replies is not read from either. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
-        if (producer != null) {
-            producer.updateReading();
-        } else if (requests != null) {
-            channel.config().setAutoRead(channel.isWritable());
+        if (producer != null || requests != null) {
+            updateReading();
         }
         handlerContext.fireChannelWritabilityChanged();
     }
@@ -183,7 +201,9 @@ final class BinaryConnection extends ChannelDuplexHandler {
         } else if (message instanceof Message.OpenProducer open) {
             state = State.STREAMING;
             consolidateFlushes();
-            producer = new ProducerSession(this, open);
+            ProducerSession session = new ProducerSession(context.gateway(), userName, open, this);
+            producer = session;
+            channel.closeFuture().addListener(_ -> session.close());
         } else if (message instanceof Message.Subscribe subscribe) {
             state = State.STREAMING;
             fetchCatalog(catalog -> BinaryFeedSink.subscribe(this, catalog, subscribe));

@@ -3,119 +3,180 @@ package dev.lockstep.gateway.binary;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.ingest.ClientStream;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection's producer. It stops reading from the socket while the stream's window is full. */
-final class ProducerSession implements CommitListener {
+/** A connection's producer, without its socket. It is confined to the connection's thread, except as a listener. */
+public final class ProducerSession implements CommitListener {
     private static final long MAX_UNADMITTED_BYTES = 1 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
+    private static final int MAX_DECLARED_TABLE_COUNT = 1 << 16;
 
-    private final BinaryConnection connection;
+    /** The connection that carries a session. */
+    public interface Peer {
+        /** Sends a message to the client. Thread-safe. */
+        void sendMessage(Message message);
+
+        /** Sends a last message, and ignores further input. Thread-safe. */
+        void endConnection(Message lastMessage);
+
+        /** Runs continuation on the connection's thread with an up-to-date catalog. A failure ends the connection. */
+        void fetchCatalog(Consumer<Catalog> continuation);
+
+        /** Pauses or resumes the input as {@link #isReadyForInput} requires. Thread-safe. */
+        void updateReading();
+    }
+
+    private final Gateway gateway;
+    private final String userName;
+    private final Peer peer;
     private final IngestStream stream;
+    private final Int2LongMap schemaHashesByTableId = new Int2LongOpenHashMap();
+
     /** The messages that wait while the catalog is refreshed, the first of which needs it. */
     private final Deque<Message> backlog = new ArrayDeque<>();
 
     private final AtomicLong unadmittedBytes = new AtomicLong();
 
-    private boolean isRefused;
-
-    ProducerSession(BinaryConnection connection, Message.OpenProducer request) {
-        this.connection = connection;
-        this.stream = connection
-                .context
-                .gateway()
-                .getIngest()
+    public ProducerSession(Gateway gateway, String userName, Message.OpenProducer request, Peer peer) {
+        this.gateway = gateway;
+        this.userName = userName;
+        this.peer = peer;
+        this.stream = gateway.getIngest()
                 .openProducer(
-                        ProducerIds.qualify(connection.getUserName(), request.producerId()),
+                        ProducerIds.qualify(userName, request.producerId()),
                         request.firstSequence(),
+                        new ClientStream(request.streamId(), request.replayEndSequence()),
                         this);
-        connection.channel.closeFuture().addListener(_ -> stream.close());
     }
 
-    void handleMessage(Message message) {
-        if (isRefused) {
+    /** Handles the client's next message. An exception ends the connection. */
+    public void handleMessage(Message message) {
+        if (!backlog.isEmpty()) {
+            backlog.add(message);
             return;
         }
-        if (backlog.isEmpty()
-                && tryProcess(message, connection.context.gateway().getCachedCatalog()) == null) {
-            return;
+        switch (message) {
+            case Message.Append append -> {
+                if (tryAppend(append, gateway.getCachedCatalog()) != null) {
+                    backlog.add(append);
+                    peer.updateReading();
+                    peer.fetchCatalog(catalog -> processBacklog(append, catalog));
+                }
+            }
+            case Message.DeclareTable declaration -> declareTable(declaration);
+            case Message.Rollback _ -> stream.discardChunks();
+            default -> throw Connection.createUnexpectedMessageError(message);
         }
-        backlog.add(message);
-        if (backlog.size() == 1) {
-            updateReading();
-            connection.fetchCatalog(this::processBacklog);
+    }
+
+    /** Returns false while the stream's window is full or the catalog is being refreshed. */
+    public boolean isReadyForInput() {
+        return backlog.isEmpty() && unadmittedBytes.get() < MAX_UNADMITTED_BYTES;
+    }
+
+    public void close() {
+        stream.close();
+    }
+
+    private void declareTable(Message.DeclareTable declaration) {
+        if (schemaHashesByTableId.size() == MAX_DECLARED_TABLE_COUNT) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED, "a producer may write at most %d tables", MAX_DECLARED_TABLE_COUNT);
+        }
+        schemaHashesByTableId.put(declaration.tableId(), declaration.schemaHash());
+    }
+
+    /** Throws if the client has declared another table under the relation's id. A match is checked only once. */
+    private void checkDeclaration(CatalogRelation relation) {
+        if (schemaHashesByTableId.containsKey(relation.id())) {
+            if (!(relation instanceof CatalogTable table)
+                    || table.definition().computeSchemaHash() != schemaHashesByTableId.get(relation.id())) {
+                throw LockstepException.format(
+                        ErrorCode.HISTORY_MISMATCH,
+                        "the TableDefinition with id=%d is from another cluster or a discarded history; call getTable again",
+                        relation.id());
+            }
+            schemaHashesByTableId.remove(relation.id());
         }
     }
 
     /** A refusal under the cached catalog may be due to a new table or grant, so only a fresh catalog's is final. */
-    private void processBacklog(Catalog catalog) {
-        List<Message> messages = List.copyOf(backlog);
+    private void processBacklog(Message.Append append, Catalog catalog) {
+        List<Message> followingMessages = backlog.stream().skip(1).toList();
         backlog.clear();
-        LockstepException refusal = tryProcess(messages.getFirst(), catalog);
-        if (refusal != null) {
-            isRefused = true;
+        LockstepException refusal = tryAppend(append, catalog);
+        if (refusal != null && isMalformed(refusal)) {
             stream.refuseNext(refusal);
+        } else if (refusal != null) {
+            awaitCapacity(
+                    append, stream.appendRefused(ChangeSegment.wrap(append.segment()), !append.isPartial(), refusal));
         }
-        messages.subList(1, messages.size()).forEach(this::handleMessage);
-        updateReading();
+        followingMessages.forEach(this::handleMessage);
+        peer.updateReading();
     }
 
-    private @Nullable LockstepException tryProcess(Message message, Catalog catalog) {
+    private static boolean isMalformed(LockstepException refusal) {
+        return refusal.getCode() == ErrorCode.PROTOCOL_VIOLATION || refusal.getCode() == ErrorCode.LIMIT_EXCEEDED;
+    }
+
+    private @Nullable LockstepException tryAppend(Message.Append append, Catalog catalog) {
         try {
-            switch (message) {
-                case Message.Append append -> appendSegment(append, catalog);
-                case Message.Rollback _ -> stream.discardChunks();
-                default -> throw Connection.createUnexpectedMessageError(message);
-            }
+            ValidSegment segment = ValidSegment.validate(
+                    ChangeSegment.wrap(append.segment()), catalog, userName, this::checkDeclaration);
+            awaitCapacity(append, append.isPartial() ? stream.appendChunk(segment) : stream.appendSegment(segment));
             return null;
         } catch (LockstepException refusal) {
             return refusal;
         }
     }
 
-    private void appendSegment(Message.Append append, Catalog catalog) {
-        ValidSegment segment =
-                ValidSegment.validate(ChangeSegment.wrap(append.segment()), catalog, connection.getUserName());
+    private void awaitCapacity(Message.Append append, CompletableFuture<Void> capacity) {
         int sizeBytes = append.segment().length + MESSAGE_OVERHEAD_BYTES;
-        unadmittedBytes.addAndGet(sizeBytes);
-        updateReading();
-        (append.isPartial() ? stream.appendChunk(segment) : stream.appendSegment(segment))
-                .thenRun(() -> releaseBytes(sizeBytes));
-    }
-
-    /** Runs on any thread, and wakes the connection's only if its reading may be paused. */
-    private void releaseBytes(int sizeBytes) {
-        if (unadmittedBytes.getAndAdd(-sizeBytes) >= MAX_UNADMITTED_BYTES) {
-            connection.channel.eventLoop().execute(this::updateReading);
+        if (unadmittedBytes.addAndGet(sizeBytes) >= MAX_UNADMITTED_BYTES) {
+            peer.updateReading();
         }
-    }
-
-    void updateReading() {
-        connection
-                .channel
-                .config()
-                .setAutoRead(backlog.isEmpty()
-                        && unadmittedBytes.get() < MAX_UNADMITTED_BYTES
-                        && connection.channel.isWritable());
+        capacity.thenRun(() -> {
+            if (unadmittedBytes.getAndAdd(-sizeBytes) >= MAX_UNADMITTED_BYTES) {
+                peer.updateReading();
+            }
+        });
     }
 
     @Override
     public void handleCommit(int transactionCount, long timestamp, int firstIndex) {
-        connection.sendMessage(new Message.Acknowledgment(transactionCount, timestamp, firstIndex));
+        peer.sendMessage(new Message.Acknowledgment(transactionCount, timestamp, firstIndex));
+    }
+
+    @Override
+    public void handleEarlierCommit(int transactionCount) {
+        peer.sendMessage(new Message.AlreadyApplied(transactionCount));
     }
 
     @Override
     public void handleFailure(LockstepException failure) {
-        connection.channel.eventLoop().execute(() -> connection.failConnection(failure));
+        ErrorCode code = failure.getCode();
+        peer.endConnection(
+                code.isRetryable() || code == ErrorCode.ALREADY_APPLIED
+                        ? Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure)
+                        : new Message.Refusal(code, failure.getMessage(), code != ErrorCode.PRODUCER_RETIRED));
     }
 }

@@ -209,8 +209,8 @@ final class HttpExchange {
     private static HttpResponseStatus getStatus(ErrorCode code) {
         return switch (code) {
             case AUTHENTICATION_FAILED -> HttpResponseStatus.UNAUTHORIZED;
-            case SEQUENCE_GAP, SEQUENCE_CONFLICT, ALREADY_APPLIED -> HttpResponseStatus.CONFLICT;
-            case CURSOR_EXPIRED, VIEW_DROPPED, TIMESTAMP_COMPACTED -> HttpResponseStatus.GONE;
+            case SEQUENCE_GAP, SEQUENCE_CONFLICT, ALREADY_APPLIED, PRODUCER_RETIRED -> HttpResponseStatus.CONFLICT;
+            case CURSOR_EXPIRED, VIEW_DROPPED, TIMESTAMP_COMPACTED, HISTORY_MISMATCH -> HttpResponseStatus.GONE;
             case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             default ->
                 switch (code.getCategory()) {

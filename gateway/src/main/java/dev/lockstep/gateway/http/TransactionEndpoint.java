@@ -1,27 +1,17 @@
 package dev.lockstep.gateway.http;
 
-import dev.lockstep.change.ChangeSegment;
-import dev.lockstep.change.ChangeSegmentBuilder;
-import dev.lockstep.change.json.JsonTransactionReader;
-import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
-import dev.lockstep.gateway.ingest.CommitListener;
-import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
-import dev.lockstep.gateway.ingest.ValidSegment;
-import dev.lockstep.plan.catalog.Catalog;
-import java.io.IOException;
-import java.util.Locale;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.sequencer.ProducerList;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import java.util.TreeMap;
 
-/** {@code POST /v1/transactions} and {@code GET /v1/producers/ID}. */
+/** {@code POST /v1/transactions}, and the requests that read and retire producers. */
 record TransactionEndpoint(Gateway gateway) {
     static final String PRODUCERS_PATH = "/v1/producers/";
 
@@ -33,119 +23,51 @@ record TransactionEndpoint(Gateway gateway) {
     }
 
     void saveTransactions(HttpExchange exchange, Principal principal) {
-        TransactionReply reply = new TransactionReply(exchange);
-        IngestStream stream = openStream(exchange, principal, reply);
-        try {
-            Upload upload = new Upload(gateway.fetchCatalog().join(), principal.userName(), stream);
-            upload.readLines(exchange.body, reply);
-            reply.awaitCompletion();
-        } finally {
-            stream.close();
-        }
-    }
-
-    private IngestStream openStream(HttpExchange exchange, Principal principal, CommitListener listener) {
         exchange.checkParameterNames(name -> name.equals("producer") || name.equals("sequence"));
-        String producerId = exchange.getParameters().get("producer");
+        String producerName = exchange.getParameters().get("producer");
         Long sequence =
                 HttpExchange.parseInteger("sequence", exchange.getParameters().get("sequence"));
-        if (producerId != null && sequence != null) {
-            return gateway.getIngest()
-                    .openProducer(ProducerIds.qualify(principal.userName(), producerId), sequence, listener);
-        }
-        if (producerId != null || sequence != null) {
+        if ((producerName == null) != (sequence == null)) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "producer and sequence must be given together");
         }
-        return gateway.getIngest().openStream(listener);
+        String producerId = producerName == null ? null : ProducerIds.qualify(principal.userName(), producerName);
+        TransactionReply reply = new TransactionReply(exchange);
+        try (TransactionUpload upload = new TransactionUpload(
+                gateway, principal.userName(), producerId, sequence == null ? 0 : sequence, reply)) {
+            upload.readLines(exchange.body);
+            reply.awaitCompletion();
+        }
     }
 
-    /** Parses one request's lines into segments. */
-    private final class Upload {
-        private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
-        private final String userName;
-        private final IngestStream stream;
-        private Catalog catalog;
-        private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
-        private long sentTransactionCount;
-        private boolean hasOpenChunks;
+    void listProducers(HttpExchange exchange, Principal principal) {
+        String userPrefix = getUserPrefix(exchange, principal);
+        ProducerList producers = gateway.getIngest()
+                .listProducers(userPrefix + exchange.getParameters().getOrDefault("prefix", ""))
+                .join();
+        Map<String, Long> lastSequences = new TreeMap<>();
+        producers
+                .lastSequences()
+                .forEach((id, sequence) -> lastSequences.put(id.substring(userPrefix.length()), sequence));
+        exchange.sendJson(Map.of("count", producers.count(), "last_sequences", lastSequences));
+    }
 
-        Upload(Catalog catalog, String userName, IngestStream stream) {
-            this.catalog = catalog;
-            this.userName = userName;
-            this.stream = stream;
-        }
+    void retireProducers(HttpExchange exchange, Principal principal) {
+        String userPrefix = getUserPrefix(exchange, principal);
+        String prefix = exchange.getParameters().getOrDefault("prefix", "");
+        ProducerIds.checkLength("prefix", prefix);
+        gateway.getIngest().retireProducers(userPrefix + prefix).join();
+        exchange.sendJson(Map.of("retired_prefix", prefix));
+    }
 
-        /** Stops at the first invalid line, and tells reply what to expect. */
-        void readLines(RequestBody body, TransactionReply reply) {
-            JsonTransactionReader reader =
-                    new JsonTransactionReader(builder, this::resolveTable, this::sendFullBuilder);
-            long lineNumber = 1;
-            try {
-                for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
-                    if (reader.readTransaction(body)) {
-                        builder.commitTransaction();
-                    }
-                    if (hasOpenChunks || builder.isFull() || body.isDrained()) {
-                        sendCommitted();
-                    }
-                }
-                sendCommitted();
-                reply.setExpectedCount(sentTransactionCount);
-            } catch (LockstepException | CompletionException | IOException cause) {
-                refuseLine(
-                        lineNumber,
-                        cause instanceof IOException
-                                ? new LockstepException(ErrorCode.INVALID_REQUEST, String.valueOf(cause.getMessage()))
-                                : LockstepException.from(cause));
-            }
+    /** Returns the prefix of the caller's producer ids, or of those of the user that a superuser names. */
+    private String getUserPrefix(HttpExchange exchange, Principal principal) {
+        exchange.checkParameterNames(name -> name.equals("prefix") || name.equals("user"));
+        String userName = exchange.getParameters().getOrDefault("user", principal.userName());
+        CatalogUser caller = Authenticator.requireUser(gateway.fetchCatalog().join(), principal.userName());
+        if (!userName.equals(caller.name()) && !caller.superuser()) {
+            throw LockstepException.format(
+                    ErrorCode.PERMISSION_DENIED, "only a superuser may access the producers of user=%s", userName);
         }
-
-        private void refuseLine(long lineNumber, LockstepException cause) {
-            LockstepException refusal =
-                    new LockstepException(cause.getCode(), "line " + lineNumber + ": " + cause.getMessage(), cause);
-            try {
-                builder.rollBackTransaction();
-                sendCommitted();
-            } catch (LockstepException earlierRefusal) {
-                refusal = earlierRefusal;
-            }
-            stream.refuseNext(refusal);
-        }
-
-        private TargetTable resolveTable(String name) {
-            String foldedName = name.toLowerCase(Locale.ROOT);
-            if (catalog.findRelation(name) == null && catalog.findRelation(foldedName) == null) {
-                catalog = gateway.fetchCatalog().join();
-            }
-            String resolvedName =
-                    catalog.findRelation(name) == null && catalog.findRelation(foldedName) != null ? foldedName : name;
-            TableDefinition table = ValidSegment.getWritableTable(catalog, userName, resolvedName);
-            return new TargetTable(table, catalog.getTable(table.id()).defaults());
-        }
-
-        private void sendFullBuilder() {
-            if (builder.getTransactionCount() > 0) {
-                sendCommitted();
-            } else {
-                hasOpenChunks = true;
-                sendSegment(builder.buildChunk(), stream::appendChunk);
-            }
-        }
-
-        private void sendCommitted() {
-            int transactionCount = builder.getTransactionCount();
-            if (transactionCount > 0) {
-                hasOpenChunks = false;
-                sendSegment(builder.buildSegment(), stream::appendSegment);
-                sentTransactionCount += transactionCount;
-            }
-        }
-
-        /** Waits for the capacity after the previous segment, so parsing overlaps with the hand-over. */
-        private void sendSegment(ChangeSegment segment, Function<ValidSegment, CompletableFuture<Void>> appender) {
-            ValidSegment valid = ValidSegment.validate(segment, gateway.getCachedCatalog(), userName);
-            capacity.join();
-            capacity = appender.apply(valid);
-        }
+        return ProducerIds.getUserPrefix(userName);
     }
 }

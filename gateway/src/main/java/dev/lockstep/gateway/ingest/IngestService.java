@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.ingest;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CatalogCache;
@@ -8,6 +10,8 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.ProducerList;
+import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import io.micrometer.core.instrument.Counter;
@@ -15,9 +19,12 @@ import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Saves transactions: first their bytes in the log, then their order at the sequencers. */
 public final class IngestService {
@@ -26,23 +33,27 @@ public final class IngestService {
     final Environment environment;
     final CatalogCache catalogs;
     final BlobWriter blobWriter;
-    final RetryVerifier retryVerifier;
+    final RetryHasher retryHasher;
+    final SequencerClient sequencer;
 
     private record Submission(InputEntry entry, CompletableFuture<EntryOutcome> outcome) {}
 
-    private final SequencerClient sequencer;
+    private final AtomicLong lastStreamId;
     private final Set<IngestStream> readyStreams = new LinkedHashSet<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final Counter transactionCounter;
     private final Counter byteCounter;
     private final Timer submissionTimer;
+    private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
+    private CompletableFuture<?> droppedTableLoad = completedFuture(null);
 
     public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
         this.environment = environment;
         this.sequencer = sequencer;
         this.catalogs = catalogs;
         this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
-        this.retryVerifier = new RetryVerifier(environment, sequencer.getLogClient());
+        this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
+        this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
         this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
         this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
         this.submissionTimer = environment.getMetrics().timer("lockstep.gateway.submission");
@@ -50,16 +61,22 @@ public final class IngestService {
 
     /** Opens an exactly-once stream whose first transaction has firstSequence. Thread-safe. */
     public IngestStream openProducer(String producerId, long firstSequence, CommitListener listener) {
+        return openProducer(producerId, firstSequence, null, listener);
+    }
+
+    /** Opens an exactly-once stream, which continues client at firstSequence if that is not null. Thread-safe. */
+    public IngestStream openProducer(
+            String producerId, long firstSequence, @Nullable ClientStream client, CommitListener listener) {
         if (firstSequence < 1 || firstSequence > MAX_SEQUENCE) {
             throw LockstepException.format(
                     ErrorCode.INVALID_PARAMETER_VALUE, "sequence=%d is not in [1, %d]", firstSequence, MAX_SEQUENCE);
         }
-        return new IngestStream(this, producerId, firstSequence, listener);
+        return new IngestStream(this, producerId, firstSequence, client, listener);
     }
 
     /** Opens a stream whose transactions apply in order, but are not deduplicated. Thread-safe. */
     public IngestStream openStream(CommitListener listener) {
-        return new IngestStream(this, null, 0, listener);
+        return new IngestStream(this, null, 0, null, listener);
     }
 
     /** Returns a producer's last applied sequence number, or 0, linearizably. Thread-safe. */
@@ -68,17 +85,53 @@ public final class IngestService {
                 environment, () -> sequencer.getProducer(producerId, 0, 0).thenApply(ProducerHistory::lastSequence));
     }
 
+    /** Returns the retained entry with which a producer applied sequence, if any. Thread-safe. */
+    public CompletableFuture<Optional<SequencedEntry>> findOriginal(String producerId, long sequence) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> sequencer.getProducer(producerId, sequence, sequence))
+                .thenApply(history -> history.entries().stream().findFirst());
+    }
+
+    /** Returns the number of producers whose ids start with prefix, and the first of them. Thread-safe. */
+    public CompletableFuture<ProducerList> listProducers(String prefix) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> sequencer.listProducers(prefix));
+    }
+
+    /** Deletes the producers whose ids start with prefix, and refuses all such ids from then on. Thread-safe. */
+    public CompletableFuture<Void> retireProducers(String prefix) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> sequencer.retireProducers(prefix));
+    }
+
+    /** Returns the recently dropped tables that catalog lacks. Thread-safe. */
+    public CompletableFuture<DroppedTables> loadDroppedTables(Catalog catalog) {
+        DroppedTables known = droppedTables;
+        if (known.catalogVersion() >= catalog.getVersion()) {
+            return completedFuture(known);
+        }
+        return EventLoopCalls.callOnEventLoop(environment, () -> {
+            if (droppedTableLoad.isDone()) {
+                long version = catalogs.getCatalog().getVersion();
+                droppedTables = droppedTables.withEntries(version, 0, List.of());
+            }
+            return droppedTableLoad.thenCompose(_ -> loadDroppedTables(catalog));
+        });
+    }
+
     /** Returns the number of transactions that this gateway has saved since it started. */
     public long getTransactionCount() {
         return (long) transactionCounter.count();
     }
 
-    CompletableFuture<ProducerHistory> fetchHistory(String producerId, long fromSequence, long toSequence) {
-        return sequencer.getProducer(producerId, fromSequence, toSequence);
+    long createStreamId() {
+        return lastStreamId.incrementAndGet();
     }
 
-    boolean isAccepting() {
-        return sequencer.isAcceptingSubmissions();
+    /** Returns why no input is accepted at present, or null. */
+    @Nullable
+    LockstepException findOverload() {
+        return sequencer.isAcceptingSubmissions()
+                ? null
+                : new LockstepException(
+                        ErrorCode.OVERLOADED, "earlier transactions are still waiting for a timestamp; retry later");
     }
 
     /** Lets stream submit entries, together with every other stream that becomes ready in this turn of the loop. */

@@ -1,63 +1,78 @@
 package dev.lockstep.gateway.ingest;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.TableDefinition;
-import dev.lockstep.gateway.read.CatalogCache;
-import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
-import dev.lockstep.sequencer.SequencedEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's ordered transactions. Public methods are thread-safe; the state is confined to the event loop.
  *
- * <p>Segments are written to the log in parallel and submitted in order. Invariant: no transaction is applied after an
- * earlier one of the stream was refused. A producer pipelines submissions only after the sequencers have accepted
- * one, because until then a conflicting retry could be followed by an entry that fits the sequence. A stream without
- * a producer has no sequence to protect it, so it has one submission in flight.
+ * <p>Segments are written to the log in parallel and submitted in order. Invariant: the applied transactions are a prefix
+ * of the stream, because an entry whose predecessor is unacknowledged is {@linkplain InputEntry#isChained chained} to it.
+ * Without a producer, the sequencers check that chain only within a submission, so one is in flight at a time.
+ *
+ * <p>A producer's transaction may be a retry, so its refusal is reported only after {@link RetryResolver} has found that
+ * no earlier attempt applied it.
  */
 public final class IngestStream {
     public static final long MAX_TRANSACTION_BYTES = 1L << 30;
 
     private static final int MAX_CHUNK_COUNT = 1 << 15;
     private static final long WINDOW_BYTES = 2 << 20;
+
     /** Bounds the number of tiny entries in the window too. */
     private static final long ENTRY_OVERHEAD_BYTES = 512;
 
-    private static final int MAX_VERIFIED_ENTRY_COUNT = 64;
+    /** Legal transitions are in declaration order, from RESOLVING to SUBMITTING, and from any state to CLOSED. */
+    private enum State {
+        /** Entries are submitted as soon as they are in the log. */
+        SUBMITTING,
+        /** An entry was not admitted, and the outcomes of the submissions in flight are awaited. */
+        DRAINING,
+        /** Nothing is in flight. The newest catalog is loaded, and the outcome of the first entry is determined. */
+        RESOLVING,
+        CLOSED
+    }
 
     private final IngestService service;
     private final @Nullable String producerId;
+    private final long streamId;
+    private final @Nullable RetryResolver resolver;
     private final CommitListener listener;
     private final Deque<PendingEntry> entries = new ArrayDeque<>();
     private final List<CompletableFuture<Void>> capacityWaiters = new ArrayList<>();
-    /** The applied entries with which retries have yet to be compared. */
-    private final Deque<SequencedEntry> originals = new ArrayDeque<>();
-
+    private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
+    private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
     private long nextSequence;
     private long windowBytes;
-    /** Submissions, verifications and catalog loads that are in progress. */
-    private int operationCount;
-    /** The producer's last applied sequence number, as of the latest mismatch. */
-    private long appliedSequence;
+    private int inFlightCount;
+    private long requiredCatalogVersion;
 
-    private boolean isPipelined;
-    private boolean isClosed;
-
-    IngestStream(IngestService service, @Nullable String producerId, long firstSequence, CommitListener listener) {
+    IngestStream(
+            IngestService service,
+            @Nullable String producerId,
+            long firstSequence,
+            @Nullable ClientStream client,
+            CommitListener listener) {
         this.service = service;
         this.producerId = producerId;
+        this.streamId = client == null ? service.createStreamId() : client.id();
+        this.resolver = producerId == null ? null : new RetryResolver(service, producerId, streamId, client);
         this.nextSequence = firstSequence;
         this.listener = listener;
     }
@@ -67,12 +82,29 @@ public final class IngestStream {
      * more; the outcome goes to the listener.
      */
     public CompletableFuture<Void> appendSegment(ValidSegment segment) {
-        return append(segment, true);
+        return append(segment, true, null);
     }
 
     /** Appends a chunk of a transaction, which takes no timestamp before {@link #appendSegment} completes it. */
     public CompletableFuture<Void> appendChunk(ValidSegment chunk) {
-        return append(chunk, false);
+        return append(chunk, false, null);
+    }
+
+    /**
+     * Appends a well-formed segment, or a chunk unless isLast, that failed validation. It is acknowledged if it repeats
+     * applied transactions, and otherwise ends the stream with refusal.
+     */
+    public CompletableFuture<Void> appendRefused(ChangeSegment segment, boolean isLast, LockstepException refusal) {
+        return append(new ValidSegment(segment.getBytes(), segment.getTransactionCount(), List.of()), isLast, refusal);
+    }
+
+    /**
+     * Appends the last chunk of the stream's only transaction, whose saved entry is committed by committer instead of a
+     * submission. The caller checks its tables and grants.
+     */
+    public void commitSegment(ValidSegment segment, Function<InputEntry, CompletableFuture<EntryOutcome>> committer) {
+        service.environment.getScheduler().execute(() -> externalCommitter = committer);
+        appendSegment(segment);
     }
 
     /** Abandons the chunks of the unfinished transaction. */
@@ -82,51 +114,72 @@ public final class IngestStream {
 
     /** Ends the stream with refusal, once the transactions before it are acknowledged. */
     public void refuseNext(LockstepException refusal) {
-        service.environment.getScheduler().execute(() -> addRefusal(refusal));
+        service.environment.getScheduler().execute(() -> {
+            if (isAcceptingInput()) {
+                addRefusal(refusal);
+                advance();
+            }
+        });
     }
 
     /** Stops submitting. Transactions that are not acknowledged yet may or may not be applied. */
     public void close() {
-        service.environment.getScheduler().execute(this::closeNow);
+        service.environment.getScheduler().execute(() -> {
+            transitionToClosed();
+            advance();
+        });
     }
 
-    private CompletableFuture<Void> append(ValidSegment segment, boolean isLast) {
+    private CompletableFuture<Void> append(ValidSegment segment, boolean isLast, @Nullable LockstepException refusal) {
         CompletableFuture<Void> capacity = new CompletableFuture<>();
         service.environment.getScheduler().execute(() -> {
             capacityWaiters.add(capacity);
-            if (!isClosed && (entries.isEmpty() || entries.getLast().failure == null)) {
-                addSegment(segment, isLast);
+            if (isAcceptingInput()) {
+                addSegment(segment, isLast, refusal);
             }
             advance();
         });
         return capacity;
     }
 
-    private void addSegment(ValidSegment segment, boolean isLast) {
+    private boolean isAcceptingInput() {
+        return state != State.CLOSED && (entries.isEmpty() || entries.getLast().hasContent());
+    }
+
+    private void addSegment(ValidSegment segment, boolean isLast, @Nullable LockstepException validationFailure) {
         PendingEntry entry = openEntry != null ? openEntry : new PendingEntry(nextSequence);
         entry.sizeBytes += segment.bytes().length;
-        LockstepException refusal = findRefusal(entry, segment, isLast);
-        if (refusal != null) {
-            addRefusal(refusal);
+        LockstepException violation = findViolation(entry, segment, isLast);
+        if (violation != null) {
+            addRefusal(violation);
+            return;
+        }
+        if (entry.refusal == null) {
+            entry.refusal = validationFailure != null ? validationFailure : service.findOverload();
+        }
+        if (entry.refusal != null && resolver == null) {
+            addRefusal(entry.refusal);
             return;
         }
         entry.tables.addAll(segment.tables());
+        entry.userName = segment.userName();
+        long sizeBytes = segment.bytes().length + ENTRY_OVERHEAD_BYTES;
         openEntry = isLast ? null : entry;
         if (isLast) {
             entry.transactionCount = segment.transactionCount();
-            entry.windowBytes = segment.bytes().length + ENTRY_OVERHEAD_BYTES;
+            entry.windowBytes = sizeBytes;
             nextSequence += producerId == null ? 0 : entry.transactionCount;
             entries.add(entry);
         }
-        windowBytes += segment.bytes().length + ENTRY_OVERHEAD_BYTES;
-        writeChunk(entry, segment.bytes(), isLast ? 0 : segment.bytes().length + ENTRY_OVERHEAD_BYTES);
+        windowBytes += sizeBytes;
+        storeChunk(entry, segment.bytes(), isLast ? 0 : sizeBytes);
     }
 
-    private @Nullable LockstepException findRefusal(PendingEntry entry, ValidSegment segment, boolean isLast) {
-        if (segment.transactionCount() != 1 && (!isLast || openEntry != null)) {
+    private @Nullable LockstepException findViolation(PendingEntry entry, ValidSegment segment, boolean isLast) {
+        if (segment.transactionCount() != 1 && (!isLast || openEntry != null || segment.transactionCount() == 0)) {
             return LockstepException.format(
                     ErrorCode.PROTOCOL_VIOLATION,
-                    "a chunk has transactionCount=%d instead of 1",
+                    "transactionCount=%d must be positive, and 1 in a chunk",
                     segment.transactionCount());
         }
         if (entry.sizeBytes > MAX_TRANSACTION_BYTES || entry.chunks.size() >= MAX_CHUNK_COUNT) {
@@ -136,219 +189,204 @@ public final class IngestStream {
                     MAX_TRANSACTION_BYTES,
                     MAX_CHUNK_COUNT);
         }
-        if (!service.isAccepting()) {
-            return new LockstepException(
-                    ErrorCode.OVERLOADED, "earlier transactions are still waiting for a timestamp; retry later");
-        }
-        return entry.failure;
+        return null;
     }
 
-    private void writeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
-        CompletableFuture<BlobSlice> slice = service.blobWriter.writeSegment(this, bytes);
-        entry.chunks.add(slice);
-        entry.unwrittenChunkCount++;
-        service.environment.whenComplete(
-                slice.handle((_, failure) -> Optional.ofNullable(failure)),
-                failure -> {
-                    entry.unwrittenChunkCount--;
-                    windowBytes -= releasedWindowBytes;
-                    failure.ifPresent(cause -> entry.failure = LockstepException.from(cause));
-                    advance();
-                },
-                service.environment::halt);
+    /** Writes a chunk to the log. If its entry is refused, a producer's chunk is hashed instead. */
+    private void storeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
+        CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
+                ? failedFuture(entry.refusal)
+                : service.blobWriter.writeSegment(this, bytes).thenApply(PendingEntry.SavedChunk::new);
+        CompletableFuture<PendingEntry.Chunk> stored = saved.exceptionallyCompose(failure -> {
+            entry.refuse(LockstepException.from(failure));
+            return resolver == null || state == State.CLOSED
+                    ? failedFuture(failure)
+                    : service.retryHasher.hashSegment(bytes).thenApply(PendingEntry.HashedChunk::new);
+        });
+        entry.chunks.add(stored);
+        entry.unstoredChunkCount++;
+        Consumer<Object> completion = _ -> {
+            entry.unstoredChunkCount--;
+            windowBytes -= releasedWindowBytes;
+            advance();
+        };
+        service.environment.whenComplete(stored, completion::accept, completion::accept);
     }
 
     private void addRefusal(LockstepException refusal) {
         PendingEntry entry = new PendingEntry(nextSequence);
-        entry.failure = refusal;
+        entry.refusal = refusal;
         entries.add(entry);
         openEntry = null;
-        advance();
     }
 
     /** Reports the outcomes at the head of the queue, and starts whatever has become possible. */
     private void advance() {
-        for (PendingEntry head; !isClosed && (head = entries.peek()) != null; ) {
-            if (head.outcome != null) {
-                acknowledgeHead(
-                        head.transactionCount - head.skipCount, head.outcome.timestamp(), head.outcome.firstIndex());
-            } else if (head.failure != null) {
-                closeNow();
-                listener.handleFailure(head.failure);
-            } else {
-                service.scheduleSubmission(this);
-                break;
-            }
+        PendingEntry head;
+        while ((head = entries.peek()) != null && head.outcome != null) {
+            listener.handleCommit(
+                    removeTransactions(head.transactionCount), head.outcome.timestamp(), head.outcome.firstIndex());
         }
-        if (isClosed || windowBytes < WINDOW_BYTES) {
+        if (head != null && state != State.RESOLVING) {
+            processHead(head);
+        }
+        if (state == State.CLOSED || windowBytes < WINDOW_BYTES) {
             List<CompletableFuture<Void>> waiters = List.copyOf(capacityWaiters);
             capacityWaiters.clear();
             waiters.forEach(waiter -> waiter.complete(null));
         }
     }
 
-    private void acknowledgeHead(int transactionCount, long timestamp, int firstIndex) {
+    private void processHead(PendingEntry head) {
+        if (head.refusal != null && (resolver == null || head.refusal.getCode() == ErrorCode.OUTCOME_UNKNOWN)) {
+            failStream(head.refusal);
+            return;
+        }
+        if (head.refusal != null || (resolver != null && resolver.isKnownApplied(head.getNextSequence()))) {
+            state = State.DRAINING;
+        }
+        if (state == State.SUBMITTING) {
+            service.scheduleSubmission(this);
+        } else if (inFlightCount == 0 && head.isStored()) {
+            transitionToResolving();
+        }
+    }
+
+    /** Removes up to maxCount transactions of the first entry, and returns their number. */
+    private int removeTransactions(long maxCount) {
         PendingEntry head = entries.getFirst();
-        head.skipCount += transactionCount;
+        int count = (int) Math.min(maxCount, (long) head.transactionCount - head.skipCount);
+        head.skipCount += count;
         if (head.skipCount == head.transactionCount) {
             windowBytes -= entries.remove().windowBytes;
         }
-        listener.handleCommit(transactionCount, timestamp, firstIndex);
+        return count;
     }
 
-    private void closeNow() {
-        isClosed = true;
+    private void failStream(LockstepException failure) {
+        transitionToClosed();
+        listener.handleFailure(failure);
+    }
+
+    private void transitionToClosed() {
+        state = State.CLOSED;
         entries.clear();
-        advance();
+        openEntry = null;
     }
 
     /** Called by the service while it collects a submission that is valid under catalog. */
     void submitEntries(Catalog catalog) {
-        if (entries.isEmpty() || (operationCount > 0 && !isPipelined)) {
-            return;
-        }
-        if (producerId != null && entries.getFirst().getNextSequence() <= appliedSequence) {
-            verifyRetries(producerId);
+        if (state != State.SUBMITTING || (producerId == null && inFlightCount > 0)) {
             return;
         }
         for (PendingEntry entry : entries) {
             if (entry.isSubmitted || entry.outcome != null) {
                 continue;
             }
-            if (!entry.isWritten() || !checkTables(entry, catalog)) {
+            if (!entry.isStored()
+                    || entry.refusal != null
+                    || (externalCommitter == null && !checkTables(entry, catalog))) {
                 break;
             }
             submitEntry(entry);
-            // Only the chunks of a long upload can have expired, so no later entry shares its submission.
-            if (producerId == null ? entry.chunks.size() > 1 : !isPipelined) {
-                break;
-            }
         }
     }
 
     private boolean checkTables(PendingEntry entry, Catalog catalog) {
-        entry.tables.stream()
-                .filter(table -> !CatalogCache.hasTable(catalog, table))
-                .map(TableDefinition::name)
-                .sorted()
-                .findFirst()
-                .ifPresent(name -> {
-                    entry.failure =
-                            LockstepException.format(ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", name);
-                    service.environment.getScheduler().execute(this::advance);
-                });
-        return entry.failure == null;
+        try {
+            ValidSegment.checkWritable(catalog, entry.userName, entry.tables);
+            return true;
+        } catch (LockstepException refusal) {
+            entry.refusal = refusal;
+            service.environment.getScheduler().execute(this::advance);
+            return false;
+        }
     }
 
     private void submitEntry(PendingEntry entry) {
-        boolean isFirst = entry == entries.getFirst();
         entry.isSubmitted = true;
-        runOperation(entry, service.submitEntry(entry.toInputEntry(producerId)), outcome -> {
-            entry.isSubmitted = false;
-            handleOutcome(entry, isFirst, outcome);
-        });
+        inFlightCount++;
+        InputEntry input = entry.toInputEntry(producerId, streamId, entry != entries.getFirst());
+        service.environment.whenComplete(
+                externalCommitter == null ? service.submitEntry(input) : externalCommitter.apply(input),
+                outcome -> handleOutcome(entry, outcome),
+                failure -> handleOutcome(entry, EntryOutcome.Refused.of(LockstepException.from(failure))));
     }
 
-    private void handleOutcome(PendingEntry entry, boolean isFirst, EntryOutcome outcome) {
-        isPipelined = producerId != null
-                && outcome instanceof EntryOutcome.Accepted
-                && (isPipelined || (isFirst && operationCount == 0));
+    private void handleOutcome(PendingEntry entry, EntryOutcome outcome) {
+        entry.isSubmitted = false;
+        inFlightCount--;
         switch (outcome) {
             case EntryOutcome.Accepted accepted -> entry.outcome = accepted;
-            case EntryOutcome.Mismatch(long lastSequence) -> {
-                appliedSequence = Math.max(appliedSequence, lastSequence);
-                if (isFirst && lastSequence < entry.getNextSequence()) {
-                    entry.failure = LockstepException.format(
-                            ErrorCode.SEQUENCE_GAP,
-                            "producer=%s sent sequence=%d, but its next sequence is %d",
-                            producerId,
-                            entry.getNextSequence(),
-                            lastSequence + 1);
-                }
-            }
+            case EntryOutcome.Mismatch _ -> {}
             case EntryOutcome.StaleCatalog(long version) ->
-                runOperation(entry, service.catalogs.loadVersion(version), _ -> {});
+                requiredCatalogVersion = Math.max(requiredCatalogVersion, version);
+            case EntryOutcome.Refused refused -> entry.refusal = refused.toException();
             case EntryOutcome.Expired _ ->
-                entry.failure = new LockstepException(
+                entry.refusal = new LockstepException(
                         ErrorCode.TIMEOUT, "the transaction's first chunks expired before its commit");
         }
+        if (entry.outcome == null && state == State.SUBMITTING) {
+            state = State.DRAINING;
+        }
+        advance();
     }
 
-    /** Verifies the leading entries that an earlier attempt has applied, and reports them in order. */
-    private void verifyRetries(String producer) {
-        PendingEntry head = entries.getFirst();
-        while (!originals.isEmpty() && originals.getFirst().entry().getLastSequence() < head.getNextSequence()) {
-            originals.remove();
+    private void transitionToResolving() {
+        state = State.RESOLVING;
+        List<PendingEntry> storedEntries =
+                entries.stream().takeWhile(PendingEntry::isStored).toList();
+        CompletableFuture<List<RetryResolver.Verdict>> resolution;
+        if (resolver == null || requiredCatalogVersion > 0) {
+            resolution = service.catalogs.loadVersion(requiredCatalogVersion).thenApply(_ -> List.of());
+            requiredCatalogVersion = 0;
+        } else {
+            resolution = completedFuture(storedEntries)
+                    .thenComposeAsync(resolver::resolveEntries, service.environment.getScheduler());
         }
-        if (originals.isEmpty()) {
-            fetchOriginals(producer, head);
-            return;
-        }
-        List<SequencedEntry> window =
-                originals.stream().limit(MAX_VERIFIED_ENTRY_COUNT).toList();
-        List<PendingEntry> retries = entries.stream()
-                .takeWhile(entry -> entry.isWritten()
-                        && entry.outcome == null
-                        && entry.getNextSequence() <= window.getLast().entry().getLastSequence())
-                .limit(MAX_VERIFIED_ENTRY_COUNT)
-                .toList();
-        if (!retries.isEmpty()) {
-            List<InputEntry> inputs =
-                    retries.stream().map(entry -> entry.toInputEntry(producer)).toList();
-            List<SequencedEntry> overlapping = window.stream()
-                    .takeWhile(original -> original.entry().getFirstAppliedSequence()
-                            <= inputs.getLast().getLastSequence())
-                    .toList();
-            runOperation(
-                    head,
-                    service.retryVerifier.verifyRetries(inputs, overlapping),
-                    verdicts -> reportVerdicts(retries, verdicts));
-        }
-    }
-
-    /** One request covers all that the stream holds, so that a wave of failovers cannot overload the sequencers. */
-    private void fetchOriginals(String producer, PendingEntry head) {
-        long sequence = head.getNextSequence();
-        runOperation(
-                head,
-                service.fetchHistory(producer, sequence, Math.min(appliedSequence, nextSequence - 1)),
-                history -> {
-                    if (history.entries().isEmpty()
-                            || history.entries().getFirst().entry().getFirstAppliedSequence() > sequence) {
-                        head.failure = LockstepException.format(
-                                ErrorCode.ALREADY_APPLIED,
-                                "producer=%s has applied sequence=%d, and its original reply is no longer kept",
-                                producer,
-                                sequence);
-                    } else {
-                        originals.addAll(history.entries());
-                    }
-                });
-    }
-
-    private void reportVerdicts(List<PendingEntry> retries, List<RetryVerifier.Verdict> verdicts) {
-        for (int index = 0; index < retries.size() && entries.peek() == retries.get(index); index++) {
-            verdicts.get(index)
-                    .matches()
-                    .forEach(match -> acknowledgeHead(match.transactionCount(), match.timestamp(), match.firstIndex()));
-            retries.get(index).failure = verdicts.get(index).refusal();
-        }
-    }
-
-    private <T> void runOperation(PendingEntry entry, CompletableFuture<T> operation, Consumer<T> handler) {
-        operationCount++;
         service.environment.whenComplete(
-                operation,
-                result -> {
-                    operationCount--;
-                    handler.accept(result);
-                    advance();
-                },
-                failure -> {
-                    operationCount--;
-                    entry.isSubmitted = false;
-                    entry.failure = LockstepException.from(failure);
-                    advance();
-                });
+                resolution,
+                this::reportVerdicts,
+                failure -> reportVerdicts(List.of(new RetryResolver.Failed(describeResolutionFailure(failure)))));
+    }
+
+    private LockstepException describeResolutionFailure(Throwable failure) {
+        LockstepException cause = LockstepException.from(failure);
+        return resolver == null || cause.getCode() == ErrorCode.PRODUCER_RETIRED ? cause : createUnknownOutcome(cause);
+    }
+
+    /** Returns the failure of a producer's transaction for which cause prevents the search for an earlier attempt. */
+    public static LockstepException createUnknownOutcome(LockstepException cause) {
+        return new LockstepException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "this attempt is not applied, but an earlier one may be: " + cause.getMessage(),
+                cause);
+    }
+
+    private void reportVerdicts(List<RetryResolver.Verdict> verdicts) {
+        if (state == State.RESOLVING) {
+            state = State.SUBMITTING;
+            verdicts.forEach(this::reportVerdict);
+            advance();
+        }
+    }
+
+    private void reportVerdict(RetryResolver.Verdict verdict) {
+        switch (verdict) {
+            case RetryResolver.Applied(long transactionCount, long timestamp, int firstIndex) -> {
+                for (int offset = 0, count; offset < transactionCount; offset += count) {
+                    count = removeTransactions(transactionCount - offset);
+                    listener.handleCommit(count, timestamp, firstIndex + offset);
+                }
+            }
+            case RetryResolver.AppliedEarlier(long transactionCount) -> {
+                for (long remainingCount = transactionCount; remainingCount > 0; ) {
+                    int count = removeTransactions(remainingCount);
+                    listener.handleEarlierCommit(count);
+                    remainingCount -= count;
+                }
+            }
+            case RetryResolver.Failed(LockstepException failure) -> failStream(failure);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.log.BlobSlice;
@@ -15,23 +16,41 @@ import org.jspecify.annotations.Nullable;
 
 /** One segment of a stream, or one transaction of several chunks, from its upload until its acknowledgment. */
 final class PendingEntry {
+    /** The stored form of a segment or chunk. */
+    sealed interface Chunk {}
+
+    record SavedChunk(BlobSlice slice) implements Chunk {}
+
+    /** A chunk of a refused entry. It is not in the log, and only serves to recognize the entry as a retry. */
+    record HashedChunk(TransactionHashes hashes) implements Chunk {}
+
     final long firstSequence;
-    final List<CompletableFuture<BlobSlice>> chunks = new ArrayList<>(1);
+    final List<CompletableFuture<Chunk>> chunks = new ArrayList<>(1);
     final Set<TableDefinition> tables = Collections.newSetFromMap(new IdentityHashMap<>(4));
+
+    /** The user who must still be allowed to write the tables when the entry is committed, if any. */
+    @Nullable
+    String userName;
+
+    /** Zero for an unfinished entry, and for the one without content that ends a stream with its refusal. */
     int transactionCount;
+
     long sizeBytes;
+
     /** The bytes that count against the stream's window until the acknowledgment. */
     long windowBytes;
 
-    int unwrittenChunkCount;
+    int unstoredChunkCount;
+
     /** The leading transactions that an earlier attempt applied, and that have been acknowledged. */
     int skipCount;
 
     boolean isSubmitted;
     EntryOutcome.@Nullable Accepted outcome;
 
+    /** Why the entry cannot be submitted. It is reported unless an earlier attempt has applied the transactions. */
     @Nullable
-    LockstepException failure;
+    LockstepException refusal;
 
     PendingEntry(long firstSequence) {
         this.firstSequence = firstSequence;
@@ -41,16 +60,28 @@ final class PendingEntry {
         return firstSequence + skipCount;
     }
 
-    boolean isWritten() {
-        return unwrittenChunkCount == 0 && failure == null;
+    long getLastSequence() {
+        return firstSequence + transactionCount - 1;
     }
 
-    InputEntry toInputEntry(@Nullable String producerId) {
-        return new InputEntry(
-                producerId,
-                firstSequence,
-                transactionCount,
-                skipCount,
-                chunks.stream().map(CompletableFuture::join).toList());
+    boolean hasContent() {
+        return transactionCount > 0;
+    }
+
+    boolean isStored() {
+        return unstoredChunkCount == 0;
+    }
+
+    /** Records cause unless the entry is already refused. */
+    void refuse(LockstepException cause) {
+        refusal = refusal == null ? cause : refusal;
+    }
+
+    InputEntry toInputEntry(@Nullable String producerId, long streamId, boolean isChained) {
+        List<BlobSlice> slices = chunks.stream()
+                .map(chunk -> ((SavedChunk) chunk.join()).slice())
+                .toList();
+        return new InputEntry(producerId, firstSequence, transactionCount, skipCount, slices)
+                .withStream(streamId, isChained);
     }
 }

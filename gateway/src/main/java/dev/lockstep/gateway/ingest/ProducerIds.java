@@ -14,13 +14,24 @@ public final class ProducerIds {
 
     /** Returns the id under which the sequencers know a user's producer. */
     public static String qualify(String userName, String producerId) {
-        if (producerId.isEmpty() || producerId.length() > MAX_LENGTH) {
+        checkLength("a producer id", producerId);
+        return getUserPrefix(userName) + producerId;
+    }
+
+    /** Returns the start of all qualified ids of a user. */
+    public static String getUserPrefix(String userName) {
+        return URLEncoder.encode(userName, UTF_8) + "/";
+    }
+
+    /** Throws unless value has a length that a producer id may have. */
+    public static void checkLength(String parameterName, String value) {
+        if (value.isEmpty() || value.length() > MAX_LENGTH) {
             throw LockstepException.format(
                     ErrorCode.INVALID_PARAMETER_VALUE,
-                    "a producer id has 1 to %d characters, not %d",
+                    "%s has 1 to %d characters, not %d",
+                    parameterName,
                     MAX_LENGTH,
-                    producerId.length());
+                    value.length());
         }
-        return URLEncoder.encode(userName, UTF_8) + "/" + producerId;
     }
 }

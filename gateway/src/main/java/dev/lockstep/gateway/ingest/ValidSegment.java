@@ -7,32 +7,60 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** A segment that is safe to put into the log while its tables exist. */
-public record ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
+/**
+ * A segment that is safe to put into the log while its tables exist.
+ *
+ * @param userName the user who must still be allowed to write the tables at the commit, or null for the system
+ */
+public record ValidSegment(
+        byte[] bytes,
+        int transactionCount,
+        List<TableDefinition> tables,
+        @Nullable String userName) {
     /** Validators keep their buffers. They are pooled, not thread-local, because HTTP requests run on virtual threads. */
     private static final Queue<SegmentValidator> IDLE_VALIDATORS = new ArrayBlockingQueue<>(16);
 
+    public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
+        this(bytes, transactionCount, tables, null);
+    }
+
+    public ValidSegment withUser(String name) {
+        return new ValidSegment(bytes, transactionCount, tables, name);
+    }
+
     /** Validates a client's segment on the calling thread, against the tables and the user's grants in catalog. */
     public static ValidSegment validate(ChangeSegment segment, Catalog catalog, String userName) {
+        return validate(segment, catalog, userName, _ -> {});
+    }
+
+    /** Also passes each table to tableCheck, which may throw, before its changes are validated. */
+    public static ValidSegment validate(
+            ChangeSegment segment, Catalog catalog, String userName, Consumer<CatalogRelation> tableCheck) {
         SegmentValidator validator =
                 Objects.requireNonNullElseGet(IDLE_VALIDATORS.poll(), SegmentValidator::forUntrustedInput);
-        ValidSegment valid = validate(
-                segment,
-                validator,
-                id -> getWritableTable(
-                        catalog, userName, catalog.getRelation(id).name()));
+        ValidSegment valid = validate(segment, validator, id -> {
+            CatalogRelation relation = catalog.getRelation(id);
+            tableCheck.accept(relation);
+            return getWritableTable(catalog, userName, relation.name());
+        });
         IDLE_VALIDATORS.offer(validator);
-        return valid;
+        return valid.withUser(userName);
     }
 
     static ValidSegment validate(
@@ -45,6 +73,21 @@ public record ValidSegment(byte[] bytes, int transactionCount, List<TableDefinit
                 segment.getBytes(),
                 summary.transactionCount(),
                 summary.tableIds().stream().sorted().map(tables::apply).toList());
+    }
+
+    /** Throws unless tables still exist in catalog and userName, if it is not null, may write them. */
+    static void checkWritable(Catalog catalog, @Nullable String userName, Collection<TableDefinition> tables) {
+        if (userName != null) {
+            Authenticator.requireUser(catalog, userName);
+        }
+        tables.stream().sorted(Comparator.comparingInt(TableDefinition::id)).forEach(table -> {
+            if (!CatalogCache.hasTable(catalog, table)) {
+                throw LockstepException.format(ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
+            }
+            if (userName != null) {
+                getWritableTable(catalog, userName, table.name());
+            }
+        });
     }
 
     /** Returns the table, or throws unless the user may write it. */

@@ -11,6 +11,7 @@ import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.CommandResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.raft.RaftReplica;
@@ -80,6 +81,11 @@ public final class Leadership {
     /** Evaluates {@code read} on a state that includes everything committed before this call. */
     public <T> CompletableFuture<T> readLinearizably(Supplier<T> read) {
         return replica.confirmLeadership().thenApply(_ -> read.get());
+    }
+
+    /** Commits {@code command}, and returns whether it took effect. */
+    public CompletableFuture<CommandResponse> commitCommand(Command command) {
+        return replica.replicateCommand(Command.CODEC.encode(command)).thenApply(CommandResponse::new);
     }
 
     public HeartbeatResponse handleHeartbeat(Address source, Heartbeat heartbeat) {

@@ -7,9 +7,11 @@ import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.MessageType;
@@ -50,6 +52,12 @@ public final class SequencerProtocol {
 
     /** Asks for a producer's entries that overlap an inclusive range of sequence numbers. */
     public record ProducerRequest(String producer, long fromSequence, long toSequence) {}
+
+    /** Selects the producers whose ids start with {@code prefix}. */
+    public record ProducerPrefix(String prefix) {}
+
+    /** Whether a command took effect. */
+    public record CommandResponse(boolean isApplied) {}
 
     /** Asks for the records that follow {@code afterTimestamp}. */
     public record FetchRequest(long afterTimestamp, int maxCount) {}
@@ -99,6 +107,12 @@ public final class SequencerProtocol {
     public static final RpcType<Empty, ClusterStatus> GET_STATUS =
             RpcType.of(209, Lane.LIVE, Empty.class, ClusterStatus.class);
     public static final RpcType<Address, Empty> DRAIN_LOG_NODE = RpcType.of(210, Lane.LIVE, Address.class, Empty.class);
+    public static final RpcType<Command.FenceStream, CommandResponse> FENCE_STREAM =
+            RpcType.of(230, Lane.LIVE, Command.FenceStream.class, CommandResponse.class);
+    public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
+            RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
+    public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =
+            RpcType.of(232, Lane.BULK, ProducerPrefix.class, ProducerList.class);
 
     /** Renews the sender's lease on {@link #RECORD} messages. Sent to every member, so that a new leader knows it. */
     public static final MessageType<Progress> FOLLOW_RECORDS = MessageType.of(220, Lane.LIVE, Progress.class);

@@ -34,4 +34,12 @@ public sealed interface Command {
 
     /** Replaces the log nodes' membership if {@code view} is the next version. */
     record UpdateLogView(LogView view) implements Command {}
+
+    /** Refuses all further entries of a stream, unless its producer has applied {@code sequence}. */
+    @Tag(20)
+    record FenceStream(String producer, long streamId, long sequence) implements Command {}
+
+    /** Deletes the producers whose ids start with {@code prefix}, if there are any, and refuses such ids from then on. */
+    @Tag(21)
+    record RetireProducers(String prefix) implements Command {}
 }

@@ -5,9 +5,11 @@ import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.protocol.Submission;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
-/** Decides which entries enter one timestamp: those that continue their producer's sequence and are not garbage. */
+/** Decides which entries enter one timestamp: those that continue their producer and their stream, and are not garbage. */
 final class InputAdmission {
     private final ProducerTable producers;
     private final long timestamp;
@@ -29,7 +31,17 @@ final class InputAdmission {
             return Collections.nCopies(entries.size(), new EntryOutcome.StaleCatalog(requiredCatalogVersion));
         }
         List<EntryOutcome> outcomes = new ArrayList<>(entries.size());
-        entries.forEach(entry -> outcomes.add(admitEntry(entry)));
+        Set<Long> refusedStreamIds = new HashSet<>();
+        for (InputEntry entry : entries) {
+            EntryOutcome outcome = entry.isChained() && refusedStreamIds.contains(entry.streamId())
+                    ? new EntryOutcome.Mismatch(
+                            entry.producer() == null ? 0 : producers.getLastSequence(entry.producer()))
+                    : admitEntry(entry);
+            if (!(outcome instanceof EntryOutcome.Accepted)) {
+                refusedStreamIds.add(entry.streamId());
+            }
+            outcomes.add(outcome);
+        }
         return outcomes;
     }
 
@@ -39,16 +51,17 @@ final class InputAdmission {
 
     private EntryOutcome admitEntry(InputEntry entry) {
         String producer = entry.producer();
-        if (producer != null && entry.getFirstAppliedSequence() != producers.getLastSequence(producer) + 1) {
-            return new EntryOutcome.Mismatch(producers.getLastSequence(producer));
+        EntryOutcome refusal = producer == null ? null : producers.findRefusal(producer, entry);
+        if (refusal != null) {
+            return refusal;
         }
         if (entry.chunks().stream().anyMatch(chunk -> chunk.blob().createdUptimeMillis() < admissionFenceMillis)) {
             return new EntryOutcome.Expired();
         }
         if (producer != null) {
-            producers.advanceProducer(producer, entry.getLastSequence(), timestamp);
+            producers.advanceProducer(producer, entry, timestamp);
         }
-        acceptedEntries.add(entry);
+        acceptedEntries.add(entry.withStream(0, false));
         EntryOutcome outcome = new EntryOutcome.Accepted(timestamp, transactionCount);
         transactionCount = Math.addExact(transactionCount, entry.getAppliedCount());
         return outcome;

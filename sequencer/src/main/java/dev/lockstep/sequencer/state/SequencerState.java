@@ -1,11 +1,11 @@
 package dev.lockstep.sequencer.state;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SequencerState implements ReplicatedStateMachine {
     private static final long MAX_UPTIME_STEP_MILLIS = 250;
-    private static final int SNAPSHOT_PAGE_SIZE = 1_024;
+
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
     private static final int ESTIMATED_ENTRY_BYTES = 100;
@@ -151,7 +151,11 @@ public final class SequencerState implements ReplicatedStateMachine {
                 .filter(sequenced -> sequenced.entry().getFirstAppliedSequence() <= toSequence
                         && sequenced.entry().getLastSequence() >= fromSequence)
                 .toList();
-        return new ProducerHistory(producers.getLastSequence(producer), found);
+        return producers.describeHistory(producer, found);
+    }
+
+    public ProducerList listProducers(String prefix) {
+        return producers.listProducers(prefix);
     }
 
     @Override
@@ -160,12 +164,15 @@ public final class SequencerState implements ReplicatedStateMachine {
             case CommitTimestamp commit -> commitTimestamp(commit);
             case UpdateWorkerState update -> updateWorkerState(update);
             case UpdateLogView(LogView view) -> updateLogView(view);
+            case Command.FenceStream fence ->
+                producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
+            case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
         };
     }
 
     @Override
     public List<byte[]> takeSnapshot() {
-        producers.truncateIndex(records.getTruncatedTimestamp());
+
         List<SnapshotPart> parts = new ArrayList<>();
         parts.add(new Summary(
                 firstTimestamp,
@@ -179,9 +186,11 @@ public final class SequencerState implements ReplicatedStateMachine {
                 releasedBlobs,
                 sessions.getSessions()));
         parts.addAll(catalogs.getVersions());
-        Lists.partition(producers.getStoredProducers(), SNAPSHOT_PAGE_SIZE)
-                .forEach(page -> parts.add(new ProducerPage(page)));
-        return Stream.concat(parts.stream().map(SnapshotPart.CODEC::encode), records.encodePages().stream())
+        return Stream.of(
+                        parts.stream().map(SnapshotPart.CODEC::encode).toList(),
+                        producers.takeSnapshot(records.getTruncatedTimestamp()),
+                        records.encodePages())
+                .flatMap(List::stream)
                 .toList();
     }
 
@@ -193,6 +202,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case CatalogVersion version -> catalogs.addVersion(version);
                 case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
+                case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
             }
         }
     }

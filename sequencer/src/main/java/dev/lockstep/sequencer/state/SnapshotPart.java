@@ -5,6 +5,7 @@ import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.transport.rpc.StoredCodec;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,4 +33,8 @@ sealed interface SnapshotPart {
     record RecordPage(List<RecordLog.StoredRecord> records) implements SnapshotPart {}
 
     record ProducerPage(List<ProducerTable.StoredProducer> producers) implements SnapshotPart {}
+
+    /** The producer ids and the streams whose entries are refused. */
+    @Tag(20)
+    record ProducerFences(List<String> retiredPrefixes, long[] streamIds) implements SnapshotPart {}
 }

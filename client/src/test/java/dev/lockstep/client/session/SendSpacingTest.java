@@ -1,4 +1,4 @@
-package dev.lockstep.client;
+package dev.lockstep.client.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

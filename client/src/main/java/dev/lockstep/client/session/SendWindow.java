@@ -1,6 +1,7 @@
-package dev.lockstep.client;
+package dev.lockstep.client.session;
 
 import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.client.Commit;
 import dev.lockstep.client.protocol.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class SendWindow {
 
         int sentChunkCount;
         int acknowledgedCount;
+
+        /** The number of connections on which all chunks were sent. */
+        int attemptCount;
     }
 
     private final Consumer<Message> sender;
@@ -43,8 +47,8 @@ final class SendWindow {
         this.sender = sender;
     }
 
-    /** Adds a chunk, which ends its submission unless commits is empty. Returns that submission. */
-    Submission addChunk(byte[] chunk, List<CompletableFuture<Commit>> commits) {
+    /** Adds a chunk, which ends its submission unless commits is empty. */
+    void addChunk(byte[] chunk, List<CompletableFuture<Commit>> commits) {
         if (!hasOpenSubmission()) {
             waiting.add(new Submission());
         }
@@ -52,7 +56,6 @@ final class SendWindow {
         submission.chunks.add(chunk);
         submission.sizeBytes += chunk.length;
         submission.commits = commits;
-        return submission;
     }
 
     void discardOpenSubmission() {
@@ -121,6 +124,7 @@ final class SendWindow {
             if (next.commits.isEmpty()) {
                 return;
             }
+            next.attemptCount++;
             inFlight.add(waiting.remove());
             inFlightBytes += next.sizeBytes;
         }
@@ -130,12 +134,14 @@ final class SendWindow {
         return !waiting.isEmpty() && waiting.getLast().commits.isEmpty();
     }
 
+    /** Merges unsent segments only: a sent one may be applied already, and its table dropped since. */
     private void mergeLeadingSegments() {
         List<Submission> leading = new ArrayList<>();
         long sizeBytes = 0;
         for (Submission submission : waiting) {
             if (submission.chunks.size() > 1
                     || submission.commits.isEmpty()
+                    || submission.attemptCount > 0
                     || sizeBytes + submission.sizeBytes > MAX_MERGED_BYTES) {
                 break;
             }

@@ -1,0 +1,186 @@
+package dev.lockstep.gateway.http;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.json.JsonTransactionReader;
+import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.ingest.DroppedTables;
+import dev.lockstep.gateway.ingest.IngestStream;
+import dev.lockstep.gateway.ingest.ValidSegment;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.sequencer.SequencedEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one request's lines into the segments of a stream. The request's thread owns it. */
+final class TransactionUpload implements AutoCloseable {
+    private final Gateway gateway;
+    private final String userName;
+    private final @Nullable String producerId;
+    private final long firstSequence;
+    private final TransactionReply reply;
+    private final IngestStream stream;
+    private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+    private Catalog catalog;
+    private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
+    private long sentTransactionCount;
+    private boolean hasOpenChunks;
+
+    /** The entry that the current line repeats, if the line names a table that has been dropped or revoked since. */
+    private @Nullable SequencedEntry original;
+
+    TransactionUpload(
+            Gateway gateway, String userName, @Nullable String producerId, long firstSequence, TransactionReply reply) {
+        this.gateway = gateway;
+        this.userName = userName;
+        this.producerId = producerId;
+        this.firstSequence = firstSequence;
+        this.reply = reply;
+        this.catalog = fetchCatalog(gateway, producerId);
+        this.stream = producerId == null
+                ? gateway.getIngest().openStream(reply)
+                : gateway.getIngest().openProducer(producerId, firstSequence, reply);
+    }
+
+    /** Reads up to the first invalid line, and tells the reply what to expect. */
+    void readLines(RequestBody body) {
+        JsonTransactionReader reader = createReader();
+        long lineNumber = 1;
+        try {
+            for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
+                if (reader.readTransaction(body)) {
+                    builder.commitTransaction();
+                }
+                if (original != null && getSequence() > original.entry().getLastSequence()) {
+                    // The reader caches tables, and the next line must not share a segment that cannot be submitted.
+                    original = null;
+                    reader = createReader();
+                    sendCommitted();
+                } else if (hasOpenChunks || builder.isFull() || body.isDrained()) {
+                    sendCommitted();
+                }
+            }
+            sendCommitted();
+            reply.setExpectedCount(sentTransactionCount);
+        } catch (LockstepException | CompletionException | IOException failure) {
+            LockstepException cause = failure instanceof IOException
+                    ? new LockstepException(ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()))
+                    : LockstepException.from(failure);
+            builder.rollBackTransaction();
+            sendCommitted();
+            stream.refuseNext(
+                    new LockstepException(cause.getCode(), "line " + lineNumber + ": " + cause.getMessage(), cause));
+        }
+    }
+
+    @Override
+    public void close() {
+        stream.close();
+    }
+
+    private static Catalog fetchCatalog(Gateway gateway, @Nullable String producerId) {
+        try {
+            return gateway.fetchCatalog().join();
+        } catch (CompletionException failure) {
+            throw producerId == null ? failure : IngestStream.createUnknownOutcome(LockstepException.from(failure));
+        }
+    }
+
+    private JsonTransactionReader createReader() {
+        return new JsonTransactionReader(builder, this::resolveTable, this::sendFullBuilder);
+    }
+
+    /** Returns the sequence number of the current line. */
+    private long getSequence() {
+        return firstSequence + sentTransactionCount + builder.getTransactionCount();
+    }
+
+    private TargetTable resolveTable(String name) {
+        List<String> spellings = List.of(name, name.toLowerCase(Locale.ROOT));
+        if (spellings.stream().allMatch(spelling -> catalog.findRelation(spelling) == null)) {
+            catalog = gateway.fetchCatalog().join();
+        }
+        CatalogTable table =
+                producerId == null ? findCurrentTable(spellings) : findProducerTable(producerId, spellings);
+        return new TargetTable(table.definition(), table.defaults());
+    }
+
+    private CatalogTable findCurrentTable(List<String> spellings) {
+        String name = spellings.stream()
+                .filter(spelling -> catalog.findRelation(spelling) != null)
+                .findFirst()
+                .orElse(spellings.getFirst());
+        return catalog.getTable(
+                ValidSegment.getWritableTable(catalog, userName, name).id());
+    }
+
+    /** Returns the table that the name had when the line was applied, if it is a retry, and otherwise the current one. */
+    private CatalogTable findProducerTable(String producer, List<String> spellings) {
+        DroppedTables dropped = gateway.getIngest().loadDroppedTables(catalog).join();
+        if (spellings.stream().anyMatch(dropped::hasTable)) {
+            return findOriginalTable(producer, spellings, dropped).orElseGet(() -> findCurrentTable(spellings));
+        }
+        try {
+            return findCurrentTable(spellings);
+        } catch (LockstepException refusal) {
+            return findOriginalTable(producer, spellings, dropped).orElseThrow(() -> refusal);
+        }
+    }
+
+    private Optional<CatalogTable> findOriginalTable(String producer, List<String> spellings, DroppedTables dropped) {
+        if (original == null) {
+            original = gateway.getIngest()
+                    .findOriginal(producer, getSequence())
+                    .join()
+                    .orElse(null);
+        }
+        if (original != null) {
+            for (String name : spellings) {
+                CatalogTable droppedTable = dropped.findTable(name, original.timestamp());
+                if ((droppedTable != null ? droppedTable : catalog.findRelation(name)) instanceof CatalogTable table) {
+                    return Optional.of(table);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void sendFullBuilder() {
+        if (builder.getTransactionCount() > 0) {
+            sendCommitted();
+        } else {
+            hasOpenChunks = true;
+            sendSegment(builder.buildChunk(), false);
+        }
+    }
+
+    private void sendCommitted() {
+        int transactionCount = builder.getTransactionCount();
+        if (transactionCount > 0) {
+            hasOpenChunks = false;
+            sendSegment(builder.buildSegment(), true);
+            sentTransactionCount += transactionCount;
+        }
+    }
+
+    /** Waits for the capacity after the previous segment, so parsing overlaps with the hand-over. */
+    private void sendSegment(ChangeSegment segment, boolean isLast) {
+        try {
+            ValidSegment valid = ValidSegment.validate(segment, gateway.getCachedCatalog(), userName);
+            capacity.join();
+            capacity = isLast ? stream.appendSegment(valid) : stream.appendChunk(valid);
+        } catch (LockstepException refusal) {
+            capacity.join();
+            capacity = stream.appendRefused(segment, isLast, refusal);
+        }
+    }
+}

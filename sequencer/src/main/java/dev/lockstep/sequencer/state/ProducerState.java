@@ -1,0 +1,120 @@
+package dev.lockstep.sequencer.state;
+
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerHistory;
+import dev.lockstep.sequencer.SequencedEntry;
+import dev.lockstep.sequencer.state.ProducerTable.Span;
+import dev.lockstep.sequencer.state.ProducerTable.StoredProducer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One producer's last sequence number, the stream that applied it, and an index into the retained records. The index has
+ * one entry for each span of timestamps, because every snapshot copies it.
+ */
+final class ProducerState {
+    private final String name;
+    private final LongArrayList firstTimestamps;
+    private final LongArrayList lastTimestamps;
+    private final LongArrayList lastSequences;
+    private long lastSequence;
+    private long streamId;
+    private long streamFirstSequence;
+    private boolean isModified;
+
+    ProducerState(StoredProducer stored) {
+        name = stored.name();
+        firstTimestamps = LongArrayList.wrap(stored.firstTimestamps());
+        lastTimestamps = LongArrayList.wrap(stored.lastTimestamps());
+        lastSequences = LongArrayList.wrap(stored.lastSequences());
+        lastSequence = stored.lastSequence();
+        streamId = stored.streamId();
+        streamFirstSequence = stored.streamFirstSequence();
+        isModified = true;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    long getStreamId() {
+        return streamId;
+    }
+
+    int getSpanCount() {
+        return lastSequences.size();
+    }
+
+    /** Returns whether the producer has changed since the last {@link #takeSnapshot}. */
+    boolean isModified() {
+        return isModified;
+    }
+
+    ProducerHistory describeHistory(List<SequencedEntry> entries) {
+        return new ProducerHistory(lastSequence, streamId, streamFirstSequence, entries);
+    }
+
+    /** Records an admitted entry, and returns whether it starts a span. */
+    boolean addEntry(InputEntry entry, long timestamp, long maxSpanMillis) {
+        if (entry.streamId() != streamId) {
+            streamId = entry.streamId();
+            streamFirstSequence = entry.getFirstAppliedSequence();
+        }
+        lastSequence = entry.getLastSequence();
+        isModified = true;
+        int lastIndex = getSpanCount() - 1;
+        if (lastIndex >= 0 && timestamp - firstTimestamps.getLong(lastIndex) < maxSpanMillis) {
+            lastTimestamps.set(lastIndex, timestamp);
+            lastSequences.set(lastIndex, lastSequence);
+            return false;
+        }
+        firstTimestamps.add(timestamp);
+        lastTimestamps.add(timestamp);
+        lastSequences.add(lastSequence);
+        return true;
+    }
+
+    /** Returns the spans in which the inclusive range of sequence numbers may have been applied. */
+    Stream<Span> findSpans(long fromSequence, long toSequence) {
+        int endIndex = Math.min(findCeilingIndex(lastSequences, toSequence) + 1, getSpanCount());
+        return IntStream.range(findCeilingIndex(lastSequences, fromSequence), endIndex)
+                .mapToObj(index -> new Span(firstTimestamps.getLong(index), lastTimestamps.getLong(index)));
+    }
+
+    /** Drops the spans that end at or before {@code truncatedTimestamp}, and returns their number. */
+    int truncateIndex(long truncatedTimestamp) {
+        int count = findCeilingIndex(lastTimestamps, truncatedTimestamp + 1);
+        if (count > 0) {
+            isModified = true;
+            for (LongArrayList column : List.of(firstTimestamps, lastTimestamps, lastSequences)) {
+                column.removeElements(0, count);
+                column.trim();
+            }
+        }
+        return count;
+    }
+
+    StoredProducer takeSnapshot() {
+        isModified = false;
+        return new StoredProducer(
+                name,
+                lastSequence,
+                firstTimestamps.toLongArray(),
+                lastTimestamps.toLongArray(),
+                lastSequences.toLongArray(),
+                streamId,
+                streamFirstSequence);
+    }
+
+    private static int findCeilingIndex(LongArrayList ascending, long value) {
+        int index = Arrays.binarySearch(ascending.elements(), 0, ascending.size(), value);
+        return index >= 0 ? index : -index - 1;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.lockstep.sequencer.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.protocol.Submission;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+    private static final long FENCE_MILLIS = 100;
+
+    private ProducerTable table = new ProducerTable();
+    private long timestamp;
+
+    private static InputEntry createEntry(String producer, long sequence, long streamId, boolean isChained) {
+        BlobSlice slice = new BlobSlice(new BlobId(FENCE_MILLIS, 1), 0, 1);
+        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained);
+    }
+
+    private List<EntryOutcome> submitEntries(InputEntry... entries) {
+        timestamp += 1000;
+        return new InputAdmission(table, timestamp, FENCE_MILLIS, 0)
+                .admitEntries(new Submission(1, 1, 1, 0, List.of(entries)));
+    }
+
+    private String submitEntry(String producer, long sequence, long streamId, boolean isChained) {
+        return switch (submitEntries(createEntry(producer, sequence, streamId, isChained))
+                .getFirst()) {
+            case EntryOutcome.Refused refused -> refused.toException().getCode().getWireName();
+            case EntryOutcome outcome -> outcome.getClass().getSimpleName();
+        };
+    }
+
+    private void restoreFromSnapshot() {
+        List<byte[]> parts = table.takeSnapshot(0);
+        table = new ProducerTable();
+        for (byte[] part : parts) {
+            switch (SnapshotPart.CODEC.decode(part)) {
+                case SnapshotPart.ProducerPage page -> page.producers().forEach(table::addStoredProducer);
+                case SnapshotPart other -> table.addFences((SnapshotPart.ProducerFences) other);
+            }
+        }
+    }
+
+    @Test
+    void refusesAnEntryWhosePredecessorAnotherStreamHasReplaced() {
+        assertThat(submitEntry("user/a", 1, 7, false)).isEqualTo("Accepted");
+        table.takeSnapshot(0);
+        assertThat(submitEntry("user/a", 2, 8, false)).isEqualTo("Accepted");
+        restoreFromSnapshot();
+
+        assertThat(submitEntry("user/a", 2, 7, false)).isEqualTo("Mismatch");
+        assertThat(submitEntry("user/a", 3, 7, true)).isEqualTo("Mismatch");
+        assertThat(submitEntry("user/a", 3, 8, true)).isEqualTo("Accepted");
+    }
+
+    @Test
+    void refusesTheSuccessorOfAnExpiredEntryWithoutAProducer() {
+        InputEntry expired = new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false);
+
+        assertThat(submitEntries(expired, createEntry(null, 0, 7, true), createEntry(null, 0, 8, false)))
+                .containsExactly(
+                        new EntryOutcome.Expired(),
+                        new EntryOutcome.Mismatch(0),
+                        new EntryOutcome.Accepted(timestamp, 0));
+    }
+
+    @Test
+    void fencesAStreamOnlyBeforeItsSequenceIsApplied() {
+        submitEntry("user/a", 1, 7, false);
+        assertThat(table.fenceStream("user/a", 7, 1)).isFalse();
+        assertThat(submitEntry("user/a", 2, 7, true)).isEqualTo("Accepted");
+
+        assertThat(table.fenceStream("user/a", 7, 3)).isTrue();
+        restoreFromSnapshot();
+        assertThat(submitEntry("user/a", 3, 7, false)).isEqualTo("sequence_conflict");
+        assertThat(submitEntry("user/a", 3, 8, false)).isEqualTo("Accepted");
+    }
+
+    @Test
+    void refusesNewIdsAtTheLimitUntilAPrefixIsRetired() {
+        IntStream.range(0, ProducerTable.MAX_USER_ID_COUNT)
+                .forEach(index -> submitEntry("user/job-" + index, 1, 7, false));
+        assertThat(submitEntry("user/new", 1, 7, false)).isEqualTo("limit_exceeded");
+        assertThat(submitEntry("user/job-2", 2, 7, false)).isEqualTo("Accepted");
+        assertThat(submitEntry("other/job-1", 1, 7, false)).isEqualTo("Accepted");
+        table.takeSnapshot(0);
+
+        assertThat(table.retirePrefix("user/unused")).isFalse();
+        assertThat(table.retirePrefix("user/job-11")).isTrue();
+        assertThat(table.retirePrefix("user/job-1")).isTrue();
+        restoreFromSnapshot();
+
+        assertThat(table.listProducers("user/job-").count()).isEqualTo(ProducerTable.MAX_USER_ID_COUNT - 11_111);
+        assertThat(submitEntry("user/new", 1, 7, false)).isEqualTo("Accepted");
+        assertThat(submitEntry("user/job-12", 1, 7, false)).isEqualTo("producer_retired");
+        assertThat(submitEntry("user/job-2", 2, 7, false)).isEqualTo("Mismatch");
+        assertThat(submitEntry("other/job-1", 2, 7, false)).isEqualTo("Accepted");
+    }
+}
