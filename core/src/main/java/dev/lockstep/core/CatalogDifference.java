@@ -22,6 +22,9 @@ public record CatalogDifference(SortedMap<String, byte[]> entries) {
     /** Format 2 stored a whole catalog as one byte string. It is read as a map with this one key. */
     public static final String FORMAT_2_KEY = "format-2";
 
+    /** Starts the keys of tables, whose definitions the sequencers keep for a while after their removal. */
+    public static final String TABLE_PREFIX = "table/";
+
     private static final int WHOLE_FORMAT_VERSION = 2;
     private static final int FORMAT_VERSION = 3;
 

@@ -20,6 +20,7 @@ import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.ScramVerifier;
 import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.CatalogCommit;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
@@ -127,7 +128,7 @@ public final class Gateway implements Backend {
     public CompletableFuture<Void> changeCatalog(Catalog catalog) {
         return EventLoopCalls.callOnEventLoop(
                 environment,
-                () -> catalogs.commitCatalog(catalog)
+                () -> catalogs.commitCatalog(new CatalogCommit(catalog, 0), null)
                         .thenCompose(_ -> timeline.awaitCatalogVersion(catalog.getVersion())));
     }
 
@@ -175,14 +176,15 @@ public final class Gateway implements Backend {
     private void publishTimestamp(CompletedTimestamp completed) {
         feeds.publishTimestamp(completed);
         timeline.publishTimestamp(completed);
+        catalogs.releaseVersions(completed.timestamp());
         statusReporter.recordPublication(completed.timestamp());
     }
 
     private void bootstrapCatalog(String initialPassword) {
-        CompletableFuture<Void> bootstrap = catalogs.acquireStrictSnapshot()
+        CompletableFuture<Long> bootstrap = catalogs.acquireStrictSnapshot()
                 .thenCompose(snapshot -> snapshot.catalog().getVersion() > 0
                         ? CompletableFuture.completedFuture(null)
-                        : catalogs.commitCatalog(createInitialCatalog(initialPassword)));
+                        : catalogs.commitCatalog(new CatalogCommit(createInitialCatalog(initialPassword), 0), null));
         environment.whenComplete(bootstrap, _ -> {}, failure -> {
             LOGGER.debug("the catalog is not available yet: {}", failure.getMessage());
             environment.getScheduler().schedule(BOOTSTRAP_RETRY_DELAY, () -> bootstrapCatalog(initialPassword));

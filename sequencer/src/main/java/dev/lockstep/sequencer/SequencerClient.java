@@ -144,20 +144,45 @@ public final class SequencerClient {
         return strictReads.readTimestamp();
     }
 
-    /** Reads the newest catalog linearizably. */
-    public CompletableFuture<StoredCatalog> getCatalog() {
-        return readFromLeader(SequencerProtocol.GET_CATALOG, new Empty());
+    /** Reads, linearizably, what turns the catalog of {@code knownVersion} into the newest one. */
+    public CompletableFuture<CatalogUpdate> getCatalogUpdate(long knownVersion) {
+        return readFromLeader(SequencerProtocol.GET_CATALOG, new SequencerProtocol.CatalogRequest(knownVersion));
     }
 
-    /**
-     * Commits {@code bytes} as version {@code expectedVersion + 1}. Returns the timestamp at which it takes effect, or
-     * nothing if {@code expectedVersion} is not the newest version. With {@code invalidatesInput}, as when a table is
-     * dropped, later timestamps refuse the entries that were validated against an earlier version.
-     */
+    /** Reads, linearizably, the tables that were dropped after {@code afterTimestamp}. */
+    public CompletableFuture<RemovedTables> getRemovedTables(long afterTimestamp) {
+        return readFromLeader(
+                SequencerProtocol.GET_REMOVED_TABLES, new SequencerProtocol.RemovedTablesRequest(afterTimestamp));
+    }
+
+    /** Completes once the leader admits no input, which it resumes when the result is canceled, or soon by itself. */
+    public CompletableFuture<Cancellable> pauseInput() {
+        SequencerProtocol.InputPause pause =
+                new SequencerProtocol.InputPause(environment.getRandom().nextLong());
+        return readFromLeader(SequencerProtocol.PAUSE_INPUT, pause)
+                .thenApply(_ -> () -> messenger.multicast(channel.getMembers(), SequencerProtocol.RESUME_INPUT, pause));
+    }
+
+    /** Commits a {@link CatalogChange} that has no writes. */
     public CompletableFuture<OptionalLong> compareAndSetCatalog(
-            long expectedVersion, byte[] bytes, boolean invalidatesInput) {
-        CatalogChange change =
-                new CatalogChange(environment.getRandom().nextLong(), expectedVersion, bytes, invalidatesInput);
+            long expectedVersion, byte[] difference, boolean invalidatesInput) {
+        return compareAndSetCatalog(expectedVersion, difference, invalidatesInput, null, 0);
+    }
+
+    /** Commits a {@link CatalogChange}. Returns the timestamp at which it takes effect, or nothing if it is refused. */
+    public CompletableFuture<OptionalLong> compareAndSetCatalog(
+            long expectedVersion,
+            byte[] difference,
+            boolean invalidatesInput,
+            @Nullable InputEntry writes,
+            long readTimestamp) {
+        CatalogChange change = new CatalogChange(
+                environment.getRandom().nextLong(),
+                expectedVersion,
+                difference,
+                invalidatesInput,
+                writes,
+                readTimestamp);
         return channel.call(SequencerProtocol.CHANGE_CATALOG, () -> change, Policy.WRITE)
                 .thenApply(response ->
                         response.timestamp() == null ? OptionalLong.empty() : OptionalLong.of(response.timestamp()));

@@ -14,7 +14,6 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.raft.RaftReplica;
-import dev.lockstep.sequencer.state.CatalogHistory;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Address;
@@ -93,11 +92,6 @@ public final class SequencerNode {
     /** Returns the timestamp of the last catalog change, or 0. */
     public long getCatalogTimestamp() {
         return state.getCatalogs().getNewest().timestamp();
-    }
-
-    /** See {@link CatalogHistory#getCatalogsFrom}. */
-    public List<StoredCatalog> getCatalogsFrom(long timestamp) {
-        return state.getCatalogs().getCatalogsFrom(timestamp);
     }
 
     public WorkerState getWorkerState() {
@@ -195,6 +189,16 @@ public final class SequencerNode {
                 SequencerProtocol.CHANGE_CATALOG,
                 (leader, change) -> leader.getIssuer().changeCatalog(change));
         serve(
+                SequencerProtocol.PAUSE_INPUT,
+                (leader, pause) ->
+                        leader.getIssuer().pauseInput(pause.pauseId()).thenApply(_ -> new Empty()));
+        messenger.register(SequencerProtocol.RESUME_INPUT, (_, pause) -> {
+            Leadership leader = getLeadership();
+            if (leader != null) {
+                leader.getIssuer().resumeInput(pause.pauseId());
+            }
+        });
+        serve(
                 SequencerProtocol.DRAIN_LOG_NODE,
                 (leader, node) -> leader.drainLogNode(node).thenApply(_ -> new Empty()));
     }
@@ -207,7 +211,11 @@ public final class SequencerNode {
                         state.getCatalogs().getNewest().version())));
         serve(
                 SequencerProtocol.GET_CATALOG,
-                (leader, _) -> leader.readLinearizably(() -> state.getCatalogs().getNewest()));
+                (leader, request) ->
+                        leader.readLinearizably(() -> state.getCatalogs().getUpdate(request.knownVersion())));
+        serve(
+                SequencerProtocol.GET_REMOVED_TABLES,
+                (leader, request) -> leader.readLinearizably(() -> state.getRemovedTables(request.afterTimestamp())));
         serve(
                 SequencerProtocol.GET_PRODUCER,
                 (leader, request) -> leader.readLinearizably(

@@ -2,14 +2,18 @@ package dev.lockstep.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.EntryOutcome.Mismatch;
+import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.simulation.SimulatedNetwork;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,26 +86,68 @@ class SequencingTest {
 
     @Test
     void commitsOneOfTwoCompetingCatalogChanges() {
-        CompletableFuture<OptionalLong> first = client.compareAndSetCatalog(0, new byte[] {1}, false);
-        CompletableFuture<OptionalLong> second = client.compareAndSetCatalog(0, new byte[] {2}, false);
+        CompletableFuture<OptionalLong> first = client.compareAndSetCatalog(0, createDifference(1), false);
+        CompletableFuture<OptionalLong> second = client.compareAndSetCatalog(0, createDifference(2), false);
 
         long timestamp = cluster.waitFor(first).orElseThrow();
 
         assertThat(cluster.waitFor(second)).isEmpty();
-        assertThat(cluster.waitFor(client.getCatalog()).bytes()).containsExactly(1);
+        assertThat(cluster.waitFor(client.getCatalogUpdate(0)).differences())
+                .map(StoredCatalog::bytes)
+                .containsExactly(createDifference(1));
         assertThat(cluster.waitFor(client.fetchRecords(timestamp - 1, 1))
                         .getFirst()
                         .catalog()
                         .bytes())
-                .containsExactly(1);
+                .isEqualTo(createDifference(1));
+    }
+
+    @Test
+    void commitsWritesWithTheirCatalogChangeOrNeither() {
+        InputEntry writes = cluster.createEntry(null, 0, 1, 0);
+        long readTimestamp = cluster.waitFor(client.getStrictTimestamp()).timestamp();
+        cluster.submitEntry(cluster.createEntry(null, 0, 2, 0));
+
+        assertThat(cluster.waitFor(client.compareAndSetCatalog(0, createDifference(1), false, writes, readTimestamp)))
+                .isEmpty();
+
+        Cancellable pause = cluster.waitFor(client.pauseInput());
+        CompletableFuture<List<EntryOutcome>> paused = client.submit(List.of(cluster.createEntry(null, 0, 3, 0)), 0);
+        long pausedTimestamp = cluster.waitFor(client.getStrictTimestamp()).timestamp();
+        cluster.simulation.runFor(Duration.ofMillis(200));
+        long timestamp = cluster.waitFor(
+                        client.compareAndSetCatalog(0, createDifference(1), false, writes, pausedTimestamp))
+                .orElseThrow();
+        pause.cancel();
+        cluster.waitFor(paused);
+
+        assertThat(cluster.waitFor(client.fetchRecords(readTimestamp, 100)))
+                .flatMap(TimestampRecord::entries)
+                .map(InputEntry::transactionCount)
+                .containsExactly(2, 1, 3);
+        assertThat(cluster.waitFor(client.fetchRecords(timestamp - 1, 1))
+                        .getFirst()
+                        .entries())
+                .hasSize(1);
+    }
+
+    @Test
+    void resumesInputAfterAnAbandonedPause() {
+        cluster.waitFor(client.pauseInput());
+
+        assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isInstanceOf(Accepted.class);
+    }
+
+    private static byte[] createDifference(int value) {
+        return new CatalogDifference(new TreeMap<>(Map.of("key", new byte[] {(byte) value}))).encode();
     }
 
     @Test
     void refusesInputValidatedBeforeAnInvalidatingCatalogChange() {
-        cluster.waitFor(client.compareAndSetCatalog(0, new byte[1], false));
+        cluster.waitFor(client.compareAndSetCatalog(0, createDifference(1), false));
         assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isInstanceOf(Accepted.class);
 
-        cluster.waitFor(client.compareAndSetCatalog(1, new byte[1], true));
+        cluster.waitFor(client.compareAndSetCatalog(1, createDifference(1), true));
 
         assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isEqualTo(new EntryOutcome.StaleCatalog(2));
     }
@@ -118,7 +164,7 @@ class SequencingTest {
 
         assertThat(cluster.records.size() - recordCount).isEqualTo(64);
         assertThat(cluster.waitForFailure(client.submit(List.of(entry), 0))).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(cluster.waitFor(client.compareAndSetCatalog(0, new byte[1], false)))
+        assertThat(cluster.waitFor(client.compareAndSetCatalog(0, createDifference(1), false)))
                 .isPresent();
 
         client.reportProgress(cluster.records.getLast().timestamp());

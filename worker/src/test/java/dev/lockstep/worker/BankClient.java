@@ -108,8 +108,9 @@ final class BankClient {
                             Binder.bind(catalog, parsed, List.of()).statement())
                     .catalog();
             long expectedVersion = catalog.getVersion();
+            Catalog base = catalog;
             catalog = Optimizer.attachPlan(changed);
-            byte[] bytes = CatalogCodec.encode(catalog);
+            byte[] bytes = CatalogCodec.encodeDifference(base, catalog);
             lastChange = lastChange.thenCompose(_ -> sequencers.compareAndSetCatalog(expectedVersion, bytes, false));
         }
         return lastChange;

@@ -1,30 +1,40 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.query.CatalogCommit;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.sequencer.CatalogUpdate;
+import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Scheduler;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The newest catalog that this gateway knows. Confined to the event loop, except for {@link #getCatalog}. */
+/**
+ * The newest catalog that this gateway knows, and its predecessors back to the published timestamp. Confined to the event loop,
+ * except for {@link #getCatalog}.
+ */
 public final class CatalogCache {
+    private static final int MAX_VERSION_COUNT = 256;
+
+    private final NavigableMap<Long, Catalog> catalogsByTimestamp = new TreeMap<>(Map.of(0L, Catalog.EMPTY));
     private final SequencerClient sequencer;
     private final Executor decoder;
     private final Consumer<Catalog> listener;
     private final Scheduler scheduler;
     private volatile Catalog catalog = Catalog.EMPTY;
-    private @Nullable CompletableFuture<Catalog> load;
+    private @Nullable CompletableFuture<Void> load;
 
     /** Passes each newer catalog to listener before any other thread can see it. */
     public CatalogCache(Environment environment, SequencerClient sequencer, Consumer<Catalog> listener) {
@@ -38,40 +48,60 @@ public final class CatalogCache {
         return catalog;
     }
 
+    /** Returns the catalog of the published timestamp or a later one, or else the oldest catalog that is kept. */
+    Catalog getCatalogAt(long timestamp) {
+        return Objects.requireNonNullElse(catalogsByTimestamp.floorEntry(timestamp), catalogsByTimestamp.firstEntry())
+                .getValue();
+    }
+
+    /** Releases the catalogs that were superseded at or before publishedTimestamp. */
+    public void releaseVersions(long publishedTimestamp) {
+        Long oldestTimestamp = catalogsByTimestamp.floorKey(publishedTimestamp);
+        if (oldestTimestamp != null) {
+            catalogsByTimestamp.headMap(oldestTimestamp).clear();
+        }
+    }
+
     /** Returns a catalog whose version is at least version, which must have been committed. */
     public CompletableFuture<Catalog> loadVersion(long version) {
         if (catalog.getVersion() >= version) {
             return CompletableFuture.completedFuture(catalog);
         }
         if (load == null || load.isDone()) {
-            load = decodeCatalog(sequencer.getCatalog()).thenApply(this::adoptCatalog);
+            Catalog base = catalog;
+            load = sequencer
+                    .getCatalogUpdate(base.getVersion())
+                    .thenApplyAsync(update -> applyUpdate(base, update), decoder)
+                    .thenAcceptAsync(versions -> versions.forEach(this::adoptCatalog), scheduler);
         }
         return load.thenCompose(_ -> loadVersion(version));
     }
 
-    /** Returns a strict timestamp with its catalog. */
+    /** Returns a strict timestamp with its catalog. A catalog that was committed meanwhile advances the timestamp. */
     public CompletableFuture<Snapshot> acquireStrictSnapshot() {
         return sequencer
                 .getStrictTimestamp()
                 .thenCompose(strict -> loadVersion(strict.catalogVersion())
-                        .thenApply(loaded -> new Snapshot(strict.timestamp(), loaded)));
+                        .thenApply(_ ->
+                                new Snapshot(Math.max(strict.timestamp(), catalogsByTimestamp.lastKey()), catalog)));
     }
 
-    /** Commits next, or fails with CATALOG_CONFLICT unless it directly follows the newest version. */
-    public CompletableFuture<Void> commitCatalog(Catalog next) {
-        long expectedVersion = next.getVersion() - 1;
-        boolean invalidatesInput = catalog.getTables().stream().anyMatch(table -> !hasTable(next, table.definition()));
-        return CompletableFuture.supplyAsync(() -> CatalogCodec.encode(next), decoder)
+    /** Commits a catalog, with writes unless that is null. Returns the timestamp, or fails with CATALOG_CONFLICT. */
+    public CompletableFuture<Long> commitCatalog(CatalogCommit commit, @Nullable InputEntry writes) {
+        Catalog base = catalog;
+        Catalog next = commit.catalog();
+        if (base.getVersion() != next.getVersion() - 1) {
+            return CompletableFuture.failedFuture(commit.createConflictError());
+        }
+        return CompletableFuture.supplyAsync(() -> CatalogCodec.encodeDifference(base, next), decoder)
                 .thenComposeAsync(
-                        bytes -> sequencer.compareAndSetCatalog(expectedVersion, bytes, invalidatesInput), scheduler)
-                .thenAccept(timestamp -> {
-                    if (timestamp.isEmpty()) {
-                        throw LockstepException.format(
-                                ErrorCode.CATALOG_CONFLICT,
-                                "the catalog has changed since version=%d",
-                                expectedVersion);
-                    }
-                    adoptCatalog(next);
+                        bytes -> sequencer.compareAndSetCatalog(
+                                base.getVersion(), bytes, next.restrictsWritesOf(base), writes, commit.readTimestamp()),
+                        scheduler)
+                .thenApply(result -> {
+                    long timestamp = result.orElseThrow(commit::createConflictError);
+                    adoptCatalog(timestamp, next);
+                    return timestamp;
                 });
     }
 
@@ -81,17 +111,32 @@ public final class CatalogCache {
                 && (current.definition() == table || current.definition().equals(table));
     }
 
-    private CompletableFuture<Catalog> decodeCatalog(CompletableFuture<StoredCatalog> stored) {
-        return stored.thenApplyAsync(
-                        value -> value.version() == 0 ? Catalog.EMPTY : CatalogCodec.decode(value.bytes()), decoder)
-                .thenApplyAsync(Function.identity(), scheduler);
+    /** Returns the newest of the versions that update makes of base, by timestamp. */
+    private static Map<Long, Catalog> applyUpdate(Catalog base, CatalogUpdate update) {
+        NavigableMap<Long, Catalog> versions = new TreeMap<>();
+        Catalog current = update.isWhole() ? Catalog.EMPTY : base;
+        for (StoredCatalog difference : update.differences()) {
+            current = CatalogCodec.applyDifference(current, difference.bytes());
+            addVersion(versions, difference.timestamp(), current);
+        }
+        return versions;
     }
 
-    private Catalog adoptCatalog(Catalog loaded) {
+    private static void addVersion(NavigableMap<Long, Catalog> versions, long timestamp, Catalog version) {
+        versions.put(timestamp, version);
+        if (versions.size() > MAX_VERSION_COUNT) {
+            versions.pollFirstEntry();
+        }
+    }
+
+    private void adoptCatalog(long timestamp, Catalog loaded) {
         if (loaded.getVersion() > catalog.getVersion()) {
+            if (loaded.getVersion() != catalog.getVersion() + 1) {
+                catalogsByTimestamp.clear();
+            }
+            addVersion(catalogsByTimestamp, timestamp, loaded);
             listener.accept(loaded);
             catalog = loaded;
         }
-        return catalog;
     }
 }

@@ -10,6 +10,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +105,8 @@ public final class Catalog {
     /** Returns whether this catalog may refuse a write that {@code base} allows. */
     public boolean restrictsWritesOf(Catalog base) {
         return tables.listChangesSince(base.tables).stream().anyMatch(change -> change.oldValue() != null)
-                || users.listChangesSince(base.users).stream().anyMatch(change -> change.oldValue() != null)
+                || users.listChangesSince(base.users).stream()
+                        .anyMatch(change -> losesAccess(change.oldValue(), change.newValue()))
                 || !connectors.listChangesSince(base.connectors).isEmpty();
     }
 
@@ -246,6 +248,13 @@ public final class Catalog {
         builder.users = users;
         builder.connectors = connectors;
         return builder;
+    }
+
+    private static boolean losesAccess(@Nullable CatalogUser before, @Nullable CatalogUser after) {
+        return before != null
+                && (after == null
+                        || !after.withGrants(before.grants()).equals(before)
+                        || !Set.copyOf(after.grants()).containsAll(before.grants()));
     }
 
     private static CatalogTable requireTable(CatalogRelation relation) {

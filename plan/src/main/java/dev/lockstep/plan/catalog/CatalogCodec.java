@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class CatalogCodec {
     private static final int FORMAT_VERSION = 3;
     private static final byte[] REMOVED = new byte[0];
     private static final String HEADER = "header/";
-    private static final String TABLE = "table/";
+    private static final String TABLE = CatalogDifference.TABLE_PREFIX;
     private static final String VIEW = "view/";
     private static final String USER = "user/";
     private static final String GRANT = "grant/";
@@ -58,8 +59,9 @@ public final class CatalogCodec {
         SortedMap<String, byte[]> entries = new TreeMap<>();
         if (base.isStoredWhole) {
             entries.put(CatalogDifference.FORMAT_2_KEY, REMOVED);
+            collectEntries(Catalog.EMPTY, next, entries);
         }
-        collectEntries(base.isStoredWhole ? Catalog.EMPTY : base, next, entries);
+        collectEntries(base, next, entries);
         return new CatalogDifference(entries).encode();
     }
 
@@ -71,6 +73,21 @@ public final class CatalogCodec {
             return entries.isEmpty() ? base : applyEntries(base, entries);
         }
         return whole.length == 0 ? applyEntries(Catalog.EMPTY, entries) : WholeCatalogReader.readCatalog(whole);
+    }
+
+    /** Returns the ids of the relations that an encoded difference drops, or none if it is a whole catalog in format 2. */
+    public static List<Integer> listDroppedRelationIds(byte[] difference) {
+        SortedMap<String, byte[]> removed =
+                Maps.filterValues(CatalogDifference.decode(difference).entries(), value -> value.length == 0);
+        return Stream.of(TABLE, VIEW)
+                .flatMap(prefix -> selectEntries(removed, prefix).keySet().stream())
+                .map(Integer::valueOf)
+                .toList();
+    }
+
+    /** Decodes the value of a table's entry. */
+    public static CatalogTable decodeTable(byte[] value) {
+        return decodeValue(value, CatalogTable::readFrom).orElseThrow();
     }
 
     private static void collectEntries(Catalog base, Catalog next, Map<String, byte[]> entries) {

@@ -13,14 +13,16 @@ final class RecordBudget {
     /** Input waits while the retained records are larger, which takes a long outage of the checkpoints. */
     static final long MAX_RETAINED_BYTES = 256 << 20;
 
-    private static final long BURST_BYTES = MAX_RETAINED_BYTES / 8;
-    private static final long BYTES_PER_RETENTION = MAX_RETAINED_BYTES - 2 * BURST_BYTES;
+    /** The share of the catalog differences, which the Raft log and each snapshot hold too. */
+    static final long MAX_CATALOG_BYTES = 96 << 20;
 
+    private final long burstBytes;
     private final double millisPerByte;
     private double admissionMillis = Long.MIN_VALUE;
 
-    RecordBudget(Duration retention) {
-        this.millisPerByte = (double) retention.toMillis() / BYTES_PER_RETENTION;
+    RecordBudget(Duration retention, long maxBytes) {
+        this.burstBytes = maxBytes / 8;
+        this.millisPerByte = (double) retention.toMillis() / (maxBytes - 2 * burstBytes);
     }
 
     /** Returns the monotonic time from which the next timestamp may have input. */
@@ -29,7 +31,6 @@ final class RecordBudget {
     }
 
     void chargeRecord(int sizeBytes, long nowMillis) {
-        admissionMillis =
-                Math.max(admissionMillis, nowMillis - BURST_BYTES * millisPerByte) + sizeBytes * millisPerByte;
+        admissionMillis = Math.max(admissionMillis, nowMillis - burstBytes * millisPerByte) + sizeBytes * millisPerByte;
     }
 }

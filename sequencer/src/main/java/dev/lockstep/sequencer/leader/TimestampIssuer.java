@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.leader;
 
+import com.google.common.primitives.Longs;
+import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -8,7 +10,6 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.CatalogChangeResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.SubmissionResponse;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.sequencer.raft.RaftReplica;
-import dev.lockstep.sequencer.state.CatalogHistory;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.Command.CommitTimestamp;
 import dev.lockstep.sequencer.state.SequencerState;
@@ -19,10 +20,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Groups the waiting submissions and catalog changes into timestamps during one term, and commits one at a time. */
 public final class TimestampIssuer {
     private static final byte[] NO_CONTROL = new byte[0];
+
+    /** Bounds the delay after one very large catalog change, so that the next does not time out. */
+    private static final int MAX_CATALOG_CHARGE_BYTES = 512 << 10;
 
     private record PendingChange(CatalogChange change, CompletableFuture<CatalogChangeResponse> result) {}
 
@@ -34,6 +39,8 @@ public final class TimestampIssuer {
     private final SubmissionQueue submissions;
     private final Pacer pacer;
     private final RecordBudget budget;
+    private final RecordBudget catalogBudget;
+    private final InputPauses pauses = new InputPauses();
     private final Map<Long, PendingChange> catalogChanges = new LinkedHashMap<>();
     private final int term;
     private byte[] initialControl = NO_CONTROL;
@@ -58,7 +65,8 @@ public final class TimestampIssuer {
         this.followers = followers;
         this.submissions = new SubmissionQueue(state, environment.getClock());
         this.pacer = pacer;
-        this.budget = new RecordBudget(configuration.retention());
+        this.budget = new RecordBudget(configuration.retention(), RecordBudget.MAX_RETAINED_BYTES);
+        this.catalogBudget = new RecordBudget(configuration.retention(), RecordBudget.MAX_CATALOG_BYTES);
         this.term = replica.getLeaderTerm();
     }
 
@@ -70,11 +78,25 @@ public final class TimestampIssuer {
 
     /** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
     public CompletableFuture<CatalogChangeResponse> changeCatalog(CatalogChange change) {
+        // A malformed difference must fail this request, not every member that applies it.
+        CatalogDifference.decode(change.bytes());
         PendingChange pending = catalogChanges.computeIfAbsent(
                 change.requestId(), _ -> new PendingChange(change, new CompletableFuture<>()));
         completeCatalogChanges();
         issueWhenDue();
         return pending.result();
+    }
+
+    /** Completes once no input is admitted; see {@link InputPauses}. */
+    public CompletableFuture<Void> pauseInput(long pauseId) {
+        CompletableFuture<Void> result = pauses.requestPause(pauseId);
+        issueWhenDue();
+        return result;
+    }
+
+    public void resumeInput(long pauseId) {
+        pauses.endPause(pauseId, getNowMillis());
+        issueWhenDue();
     }
 
     public void requestCheckpoint() {
@@ -103,19 +125,26 @@ public final class TimestampIssuer {
         }
         long nowMillis = getNowMillis();
         boolean isWithinBudget = budget.getAdmissionMillis() <= nowMillis;
-        boolean isAdmitting = isWithinBudget
+        boolean hasCatalogChange = !catalogChanges.isEmpty() && catalogBudget.getAdmissionMillis() <= nowMillis;
+        boolean isAdmitting = !pauses.updatePause(nowMillis)
+                && isWithinBudget
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
-        boolean hasWork = !catalogChanges.isEmpty()
-                || nextControl.length > 0
-                || (isAdmitting && submissions.hasReadySubmission());
+        boolean hasWork =
+                hasCatalogChange || nextControl.length > 0 || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
         long dueMillis = pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
-        long wakeMillis = isWithinBudget ? dueMillis : Math.min(dueMillis, budget.getAdmissionMillis());
+        long wakeMillis = Longs.min(
+                dueMillis,
+                pauses.getWakeMillis(),
+                isWithinBudget ? Pacer.NEVER : budget.getAdmissionMillis(),
+                catalogBudget.getAdmissionMillis() <= nowMillis ? Pacer.NEVER : catalogBudget.getAdmissionMillis());
 
         if (dueMillis <= nowMillis) {
             issueTimestamp(
-                    wallMillis, isAdmitting ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of());
+                    wallMillis,
+                    isAdmitting ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of(),
+                    hasCatalogChange ? catalogChanges.values().iterator().next().change() : null);
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
@@ -130,15 +159,12 @@ public final class TimestampIssuer {
         });
     }
 
-    private void issueTimestamp(long wallMillis, List<Submission> selected) {
+    private void issueTimestamp(long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
         long previousTimestamp = state.getLatestTimestamp();
         CommitTimestamp command = new CommitTimestamp(
                 Pacer.chooseTimestamp(previousTimestamp, wallMillis, getNowMillis() - pacer.getLastIssueMillis()),
                 selected,
-                catalogChanges.values().stream()
-                        .map(PendingChange::change)
-                        .findFirst()
-                        .orElse(null),
+                change,
                 isCheckpointRequested,
                 configuration.retention().toMillis(),
                 previousTimestamp == 0 ? initialControl : nextControl);
@@ -147,14 +173,16 @@ public final class TimestampIssuer {
         isCommitting = true;
         pacer.recordIssue();
         environment.whenComplete(
-                replica.replicateCommand(Command.CODEC.encode(command)), _ -> finishTimestamp(previousTimestamp), _ -> {
+                replica.replicateCommand(Command.CODEC.encode(command)),
+                _ -> finishTimestamp(previousTimestamp, change),
+                _ -> {
                     isCommitting = false;
                     isCheckpointRequested |= command.checkpoint();
                     setTimer(getNowMillis() + configuration.timestampInterval().toMillis());
                 });
     }
 
-    private void finishTimestamp(long previousTimestamp) {
+    private void finishTimestamp(long previousTimestamp, @Nullable CatalogChange change) {
         isCommitting = false;
         TimestampRecord record = state.readRecords(previousTimestamp, 1).getFirst();
         followers.publishRecord(record);
@@ -162,6 +190,10 @@ public final class TimestampIssuer {
                 record.timestamp(),
                 record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum());
         budget.chargeRecord(state.getNewestRecordBytes(), getNowMillis());
+        if (change != null) {
+            catalogBudget.chargeRecord(Math.min(change.bytes().length, MAX_CATALOG_CHARGE_BYTES), getNowMillis());
+            completeCatalogChange(change);
+        }
         submissions.completeSubmissions();
         completeCatalogChanges();
         issueWhenDue();
@@ -169,13 +201,20 @@ public final class TimestampIssuer {
 
     /** Answers the changes whose expected version is superseded, by themselves or by another change. */
     private void completeCatalogChanges() {
-        CatalogHistory catalogs = state.getCatalogs();
-        catalogChanges
-                .values()
-                .removeIf(pending -> pending.change().expectedVersion()
-                                != catalogs.getNewest().version()
-                        && pending.result()
-                                .complete(new CatalogChangeResponse(catalogs.findTimestamp(pending.change()))));
+        catalogChanges.values().stream()
+                .map(PendingChange::change)
+                .filter(change -> change.expectedVersion()
+                        != state.getCatalogs().getNewest().version())
+                .toList()
+                .forEach(this::completeCatalogChange);
+    }
+
+    private void completeCatalogChange(CatalogChange change) {
+        PendingChange pending = catalogChanges.remove(change.requestId());
+        if (pending != null) {
+            pending.result()
+                    .complete(new CatalogChangeResponse(state.getCatalogs().findTimestamp(change)));
+        }
     }
 
     private long getNowMillis() {

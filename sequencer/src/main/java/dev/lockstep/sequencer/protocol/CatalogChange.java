@@ -1,4 +1,22 @@
 package dev.lockstep.sequencer.protocol;
 
-/** A compare-and-set of the catalog. The random {@code requestId} lets a retry recognize its own earlier success. */
-public record CatalogChange(long requestId, long expectedVersion, byte[] bytes, boolean invalidatesInput) {}
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.transport.rpc.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compare-and-set of the catalog, with the writes of the same transaction. Both take effect, or neither does.
+ *
+ * @param requestId random; it lets a retry recognize its own earlier success
+ * @param bytes an encoded {@link dev.lockstep.core.CatalogDifference}
+ * @param invalidatesInput whether later timestamps refuse the entries that were validated against an earlier version
+ * @param writes an entry without a producer, which becomes the first of its timestamp
+ * @param readTimestamp unless 0, the change is refused if a later timestamp has input
+ */
+public record CatalogChange(
+        long requestId,
+        long expectedVersion,
+        byte[] bytes,
+        boolean invalidatesInput,
+        @Tag(5) @Nullable InputEntry writes,
+        @Tag(6) long readTimestamp) {}

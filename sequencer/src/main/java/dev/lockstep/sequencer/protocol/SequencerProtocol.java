@@ -3,12 +3,13 @@ package dev.lockstep.sequencer.protocol;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
-import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.sequencer.RemovedTables;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.state.Command;
@@ -47,7 +48,16 @@ public final class SequencerProtocol {
     /** One outcome for each entry of a submission. */
     public record SubmissionResponse(List<EntryOutcome> outcomes) {}
 
-    /** The timestamp at which a catalog change took effect, or null if the expected version was outdated. */
+    /** Asks for the catalog changes after {@code knownVersion}. */
+    public record CatalogRequest(long knownVersion) {}
+
+    /** Asks for the tables that were dropped after {@code afterTimestamp}. */
+    public record RemovedTablesRequest(long afterTimestamp) {}
+
+    /** Identifies one client's pause of all input. */
+    public record InputPause(long pauseId) {}
+
+    /** The timestamp at which a catalog change took effect, or null if it was refused. */
     public record CatalogChangeResponse(@Nullable Long timestamp) {}
 
     /** Asks for a producer's entries that overlap an inclusive range of sequence numbers. */
@@ -94,8 +104,13 @@ public final class SequencerProtocol {
             RpcType.of(202, Lane.LIVE, Submission.class, SubmissionResponse.class);
     public static final RpcType<CatalogChange, CatalogChangeResponse> CHANGE_CATALOG =
             RpcType.of(203, Lane.LIVE, CatalogChange.class, CatalogChangeResponse.class);
-    public static final RpcType<Empty, StoredCatalog> GET_CATALOG =
-            RpcType.of(204, Lane.LIVE, Empty.class, StoredCatalog.class);
+    public static final RpcType<CatalogRequest, CatalogUpdate> GET_CATALOG =
+            RpcType.of(204, Lane.LIVE, CatalogRequest.class, CatalogUpdate.class);
+    public static final RpcType<RemovedTablesRequest, RemovedTables> GET_REMOVED_TABLES =
+            RpcType.of(240, Lane.LIVE, RemovedTablesRequest.class, RemovedTables.class);
+    public static final RpcType<InputPause, Empty> PAUSE_INPUT =
+            RpcType.of(241, Lane.LIVE, InputPause.class, Empty.class);
+    public static final MessageType<InputPause> RESUME_INPUT = MessageType.of(242, Lane.LIVE, InputPause.class);
     public static final RpcType<Empty, StrictTimestamp> GET_STRICT_TIMESTAMP =
             RpcType.of(205, Lane.LIVE, Empty.class, StrictTimestamp.class);
     public static final RpcType<ProducerRequest, ProducerHistory> GET_PRODUCER =

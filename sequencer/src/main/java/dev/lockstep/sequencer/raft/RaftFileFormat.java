@@ -23,7 +23,7 @@ final class RaftFileFormat {
     static final int VERSION = 5;
     private static final int OLDEST_VERSION = 4;
 
-    private static final int PREFIX_BYTES = 8;
+    static final int PREFIX_BYTES = 8;
     private static final StoredCodec<Frame> CODEC = StoredCodec.of(Frame.class);
 
     /** The header is positional in every version, so that any release can name the version that it refuses. */
@@ -70,19 +70,8 @@ final class RaftFileFormat {
         return pieces;
     }
 
-    /** Returns the frames after the header and before the first torn or corrupt one. */
-    static List<Frame> decodeLog(byte[] file) {
-        return decodePayloads(file).stream().map(CODEC::decode).toList();
-    }
-
-    /** Returns null if the file is empty or damaged. */
-    static @Nullable Snapshot decodeSnapshot(byte[] file) {
-        List<byte[]> payloads = decodePayloads(file);
-        return !payloads.isEmpty()
-                        && CODEC.decode(payloads.removeFirst()) instanceof SnapshotStart start
-                        && start.chunkCount() == payloads.size()
-                ? new Snapshot(start.position(), payloads)
-                : null;
+    static Frame decodeFrame(byte[] payload) {
+        return CODEC.decode(payload);
     }
 
     private static void addPayload(byte[] payload, List<ByteBuffer> pieces) {
@@ -93,28 +82,11 @@ final class RaftFileFormat {
         pieces.add(ByteBuffer.wrap(payload));
     }
 
-    /** Checks the header, and returns the intact payloads that follow it. */
-    private static List<byte[]> decodePayloads(byte[] file) {
-        List<byte[]> payloads = new ArrayList<>();
-        ByteBuffer buffer = ByteBuffer.wrap(file);
-        while (buffer.remaining() > PREFIX_BYTES) {
-            int length = buffer.getInt();
-            int checksum = buffer.getInt();
-            if (length <= 0
-                    || length > buffer.remaining()
-                    || Hashing.computeChecksum(file, buffer.position(), length) != checksum) {
-                break;
-            }
-            payloads.add(new byte[length]);
-            buffer.get(payloads.getLast());
-        }
-        if (!payloads.isEmpty()) {
-            int version = ((Header) CODEC.decode(payloads.removeFirst())).formatVersion();
-            checkState(
-                    version >= OLDEST_VERSION && version <= VERSION,
-                    "formatVersion=%s of a sequencer file is not supported",
-                    version);
-        }
-        return payloads;
+    static void checkHeader(byte[] payload) {
+        int version = ((Header) CODEC.decode(payload)).formatVersion();
+        checkState(
+                version >= OLDEST_VERSION && version <= VERSION,
+                "formatVersion=%s of a sequencer file is not supported",
+                version);
     }
 }

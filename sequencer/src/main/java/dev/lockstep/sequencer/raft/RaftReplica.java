@@ -65,7 +65,7 @@ public final class RaftReplica {
             SequencerConfiguration configuration,
             ReplicatedStateMachine machine,
             Runnable leadershipListener) {
-        return RaftStorage.open(messenger.getEnvironment()).thenApply(storage -> {
+        return RaftStorage.open(messenger.getEnvironment(), machine).thenApply(storage -> {
             RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, leadershipListener);
             replica.machine.compactStoredLog();
             new RestartGate(messenger, configuration, storage, replica::mergeRoster, replica::startNode).probeMembers();

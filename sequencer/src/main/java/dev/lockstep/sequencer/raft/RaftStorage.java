@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class RaftStorage {
     private static final String SNAPSHOT_FILE = "raft-snapshot";
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAX_WAITER_COUNT = 4_096;
+    private static final int READ_BLOCK_BYTES = 4 << 20;
 
     /** How often the commit index is saved, and how far it lags, so that a slower member needs no snapshot to catch up. */
     private static final int COMMIT_STEP_COUNT = 32;
@@ -70,16 +72,19 @@ final class RaftStorage {
         this.disk = environment.getDisk();
     }
 
-    static CompletableFuture<RaftStorage> open(Environment environment) {
+    static CompletableFuture<RaftStorage> open(Environment environment, ReplicatedStateMachine machine) {
         RaftStorage storage = new RaftStorage(environment);
-        return storage.readFile(SNAPSHOT_FILE).thenCombine(storage.readFile(LOG_FILE), (snapshotFile, logFile) -> {
-            storage.snapshot = RaftFileFormat.decodeSnapshot(snapshotFile);
-            RaftFileFormat.decodeLog(logFile).forEach(storage::replayFrame);
-            storage.discardUnreachableEntries();
-            // What was read may not be durable yet, if only the process crashed.
-            storage.recordChange();
-            return storage;
-        });
+        CompletableFuture<RaftFileReader> log =
+                storage.readFile(LOG_FILE, command -> command.length == 0 ? command : machine.upgradeCommand(command));
+        return storage.readFile(SNAPSHOT_FILE, machine::upgradeSnapshotChunk)
+                .thenCombine(log, (snapshotFile, logFile) -> {
+                    storage.snapshot = snapshotFile.getSnapshot();
+                    logFile.getFrames().forEach(storage::replayFrame);
+                    storage.discardUnreachableEntries();
+                    // What was read may not be durable yet, if only the process crashed.
+                    storage.recordChange();
+                    return storage;
+                });
     }
 
     Metadata getMetadata() {
@@ -173,14 +178,24 @@ final class RaftStorage {
         environment.getScheduler().execute(this::runIdleActions);
     }
 
-    /** Returns no bytes if the file is absent. */
-    private CompletableFuture<byte[]> readFile(String name) {
-        return disk.listFiles(name)
-                .thenCompose(files -> files.stream()
-                        .filter(file -> file.name().equals(name))
-                        .findFirst()
-                        .map(file -> disk.read(name, 0, Math.toIntExact(file.sizeBytes()), Lane.LIVE))
-                        .orElse(completedFuture(new byte[0])));
+    /** Reads a file block by block, so that it never has to fit into the heap. An absent file is empty. */
+    private CompletableFuture<RaftFileReader> readFile(String name, UnaryOperator<byte[]> upgrade) {
+        return disk.listFiles(name).thenCompose(files -> {
+            long sizeBytes = files.stream()
+                    .filter(file -> file.name().equals(name))
+                    .mapToLong(file -> file.sizeBytes())
+                    .sum();
+            return readBlocks(name, 0, sizeBytes, new RaftFileReader(upgrade));
+        });
+    }
+
+    private CompletableFuture<RaftFileReader> readBlocks(
+            String name, long offset, long sizeBytes, RaftFileReader reader) {
+        int length = (int) Math.min(READ_BLOCK_BYTES, sizeBytes - offset);
+        return length == 0
+                ? completedFuture(reader)
+                : disk.read(name, offset, length, Lane.LIVE)
+                        .thenCompose(block -> readBlocks(name, offset + length, sizeBytes, reader.addBlock(block)));
     }
 
     private void replayFrame(Frame frame) {

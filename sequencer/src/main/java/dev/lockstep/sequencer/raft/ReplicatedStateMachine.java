@@ -12,4 +12,10 @@ public interface ReplicatedStateMachine {
 
     /** Replaces the whole state. */
     void installSnapshot(List<byte[]> chunks);
+
+    /** Returns a command with the same effect as a stored one, which an earlier release may have written less compactly. */
+    byte[] upgradeCommand(byte[] command);
+
+    /** Returns a chunk with the same content as a stored one; see {@link #upgradeCommand}. */
+    byte[] upgradeSnapshotChunk(byte[] chunk);
 }

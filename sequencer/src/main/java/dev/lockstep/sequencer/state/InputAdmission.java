@@ -49,7 +49,7 @@ final class InputAdmission {
         return acceptedEntries;
     }
 
-    private EntryOutcome admitEntry(InputEntry entry) {
+    EntryOutcome admitEntry(InputEntry entry) {
         String producer = entry.producer();
         EntryOutcome refusal = producer == null ? null : producers.findRefusal(producer, entry);
         if (refusal != null) {

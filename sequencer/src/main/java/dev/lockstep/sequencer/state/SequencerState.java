@@ -1,11 +1,14 @@
 package dev.lockstep.sequencer.state;
 
+import com.google.common.collect.Iterators;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
+import dev.lockstep.sequencer.RemovedTables;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -89,6 +92,10 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     public CatalogHistory getCatalogs() {
         return catalogs;
+    }
+
+    public RemovedTables getRemovedTables(long afterTimestamp) {
+        return new RemovedTables(records.getTruncatedTimestamp(), catalogs.listRemovedTables(afterTimestamp));
     }
 
     public long getRetainedRecordBytes() {
@@ -185,7 +192,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 workerState,
                 releasedBlobs,
                 sessions.getSessions()));
-        parts.addAll(catalogs.getVersions());
+        parts.addAll(catalogs.takeSnapshot());
         return Stream.of(
                         parts.stream().map(SnapshotPart.CODEC::encode).toList(),
                         producers.takeSnapshot(records.getTruncatedTimestamp()),
@@ -200,11 +207,22 @@ public final class SequencerState implements ReplicatedStateMachine {
             switch (SnapshotPart.CODEC.decode(chunk)) {
                 case Summary summary -> installSummary(summary);
                 case CatalogVersion version -> catalogs.addVersion(version);
+                case SnapshotPart.CatalogPage page -> catalogs.addPage(page);
                 case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
             }
         }
+    }
+
+    @Override
+    public byte[] upgradeCommand(byte[] command) {
+        return WholeCatalogUpgrade.upgradeCommand(command);
+    }
+
+    @Override
+    public byte[] upgradeSnapshotChunk(byte[] chunk) {
+        return WholeCatalogUpgrade.upgradeSnapshotChunk(chunk);
     }
 
     private void installSummary(Summary summary) {
@@ -228,13 +246,14 @@ public final class SequencerState implements ReplicatedStateMachine {
         admissionFenceMillis = Math.max(admissionFenceMillis, uptimeMillis - commit.retentionMillis());
         InputAdmission admission =
                 new InputAdmission(producers, timestamp, admissionFenceMillis, requiredCatalogVersion);
+        StoredCatalog reference =
+                commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), timestamp, admission);
         for (Submission submission : commit.submissions()) {
             if (submission.number() == sessions.getNextNumber(submission)) {
                 sessions.saveOutcomes(submission, admission.admitEntries(submission), uptimeMillis);
             }
         }
-        StoredCatalog reference =
-                commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), timestamp);
+
         records.appendRecord(
                 new TimestampRecord(
                         timestamp,
@@ -254,9 +273,12 @@ public final class SequencerState implements ReplicatedStateMachine {
         return true;
     }
 
-    /** Returns the new version without its bytes, or null if the change is outdated. */
-    private @Nullable StoredCatalog changeCatalog(CatalogChange change, long timestamp) {
-        if (change.expectedVersion() != catalogs.getNewest().version()) {
+    /** Returns the new version without its bytes, or null if the change is outdated or its writes are refused. */
+    private @Nullable StoredCatalog changeCatalog(CatalogChange change, long timestamp, InputAdmission admission) {
+        if (change.expectedVersion() != catalogs.getNewest().version()
+                || (change.readTimestamp() != 0 && mayHaveInputAfter(change.readTimestamp()))
+                || (change.writes() != null
+                        && !(admission.admitEntry(change.writes()) instanceof EntryOutcome.Accepted))) {
             return null;
         }
         long version = change.expectedVersion() + 1;
@@ -264,6 +286,13 @@ public final class SequencerState implements ReplicatedStateMachine {
                 change.requestId(), new StoredCatalog(version, timestamp, workerState.version(), change.bytes())));
         requiredCatalogVersion = change.invalidatesInput() ? version : requiredCatalogVersion;
         return new StoredCatalog(version, timestamp, workerState.version(), new byte[0]);
+    }
+
+    private boolean mayHaveInputAfter(long timestamp) {
+        return timestamp < records.getTruncatedTimestamp()
+                || Iterators.any(
+                        records.readAfter(timestamp),
+                        record -> !record.entries().isEmpty());
     }
 
     private boolean updateWorkerState(UpdateWorkerState update) {

@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.RemovedCatalogEntry;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.transport.rpc.StoredCodec;
@@ -29,6 +30,12 @@ sealed interface SnapshotPart {
             implements SnapshotPart {}
 
     record CatalogVersion(long requestId, StoredCatalog catalog) implements SnapshotPart {}
+
+    /** A part of the {@link CatalogHistory}. Its versions are already applied to the entries. */
+    @Tag(30)
+    record CatalogPage(
+            List<CatalogVersion> versions, Map<String, byte[]> entries, List<RemovedCatalogEntry> removedTables)
+            implements SnapshotPart {}
 
     record RecordPage(List<RecordLog.StoredRecord> records) implements SnapshotPart {}
 

@@ -9,7 +9,7 @@ class RecordBudgetTest {
     private static final Duration RETENTION = Duration.ofMinutes(10);
     private static final int INTERVAL_MILLIS = 20;
 
-    private final RecordBudget budget = new RecordBudget(RETENTION);
+    private final RecordBudget budget = new RecordBudget(RETENTION, RecordBudget.MAX_RETAINED_BYTES);
 
     @Test
     void neverDelaysSmallRecords() {

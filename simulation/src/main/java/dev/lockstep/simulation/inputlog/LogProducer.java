@@ -3,6 +3,7 @@ package dev.lockstep.simulation.inputlog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -127,9 +129,14 @@ final class LogProducer {
     }
 
     private CompletableFuture<Void> changeCatalog() {
-        byte[] bytes = Longs.toByteArray(random.nextLong());
-        return client.getCatalog().thenCompose(current -> {
-            oracle.observeCatalog(current);
+        // With one key, each difference equals the whole catalog of its version.
+        byte[] bytes =
+                new CatalogDifference(new TreeMap<>(Map.of("key", Longs.toByteArray(random.nextLong())))).encode();
+        return client.getCatalogUpdate(0).thenCompose(update -> {
+            update.differences().forEach(oracle::observeCatalog);
+            StoredCatalog current = update.differences().isEmpty()
+                    ? StoredCatalog.INITIAL
+                    : update.differences().getLast();
             return client.compareAndSetCatalog(current.version(), bytes, false)
                     .thenAccept(result -> result.ifPresent(timestamp -> oracle.observeCatalogChange(
                             new StoredCatalog(current.version() + 1, timestamp, 0, bytes))));

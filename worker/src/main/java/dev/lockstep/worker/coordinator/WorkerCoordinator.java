@@ -69,7 +69,6 @@ public final class WorkerCoordinator {
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
     private final Rescaler rescaler;
-    private final DroppedViews droppedViews;
     private final CheckpointRetention retention = new CheckpointRetention();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
@@ -88,7 +87,6 @@ public final class WorkerCoordinator {
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
         this.rescaler = new Rescaler(
                 environment.getClock(), health, configuration.replicaCount(), sequencer::getCatalogTimestamp);
-        this.droppedViews = new DroppedViews(environment.getClock(), health, sequencer, configuration.failureTimeout());
         registerHandlers();
         environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);
     }
@@ -224,11 +222,6 @@ public final class WorkerCoordinator {
             return rollBack(
                     topology.withOperatorFailures(failures),
                     "a replica group has stopped, with operatorFailures=" + failures);
-        }
-        OperatorFailure blocking = droppedViews.findBlockingOperators(topology, serving);
-        if (blocking != null) {
-            return rollBack(
-                    topology.withOperatorFailures(List.of(blocking)), "a view that has been dropped may stall them");
         }
         Layout repaired = GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount());
         if (!repaired.equals(serving)) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.dataflow.InputSegment;
 import dev.lockstep.dataflow.StepInput;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -58,8 +59,21 @@ public final class StepDriver {
         final StepTrace trace = new StepTrace(clock);
         int stage;
 
+        volatile @Nullable Catalog catalog;
+
         Step(TimestampRecord record) {
             this.record = record;
+        }
+
+        synchronized void applyDifference(Catalog base, StoredCatalog change) {
+            if (catalog == null) {
+                checkState(
+                        change.version() == base.getVersion() + 1,
+                        "catalog version=%s does not follow version=%s",
+                        change.version(),
+                        base.getVersion());
+                catalog = CatalogCodec.applyDifference(base, change.bytes());
+            }
         }
 
         /** Runs on the shard's thread. */
@@ -156,16 +170,23 @@ public final class StepDriver {
         checkState(step == null, "a step is in progress");
         Step started = new Step(input.record());
         step = started;
+        StoredCatalog change = input.record().catalog();
+        if (change != null) {
+            // The first shard applies the difference, and the others share its result.
+            threads.forEach(thread ->
+                    thread.runBeforeNextStep(shard -> started.applyDifference(shard.getLatestCatalog(), change)));
+        }
         for (int index = 0; index < threads.size(); index++) {
             int threadIndex = index;
             threads.get(index)
                     .beginStep(
-                            () -> decodeInput(input, firstShard + threadIndex, failedOperators),
+                            () -> decodeInput(input, started.catalog, firstShard + threadIndex, failedOperators),
                             result -> started.handleResult(threadIndex, result));
         }
     }
 
-    private static StepInput decodeInput(Input input, int shardIndex, Set<String> failedOperators) {
+    private static StepInput decodeInput(
+            Input input, @Nullable Catalog catalog, int shardIndex, Set<String> failedOperators) {
         List<InputSegment> segments = input.segments().stream()
                 .filter(segment -> segment.shardIndex() == shardIndex)
                 .sorted(Comparator.comparingInt(FetchedSegment::order))
@@ -174,11 +195,7 @@ public final class StepDriver {
                         ChangeSegment.wrap(segment.bytes(), segment.offset(), segment.length()),
                         segment.skipCount()))
                 .toList();
-        StoredCatalog catalog = input.record().catalog();
-        return new StepInput(
-                input.record().timestamp(),
-                segments,
-                catalog == null ? null : CatalogCodec.decode(catalog.bytes()),
-                failedOperators);
+
+        return new StepInput(input.record().timestamp(), segments, catalog, failedOperators);
     }
 }
