@@ -67,6 +67,31 @@ public final class Batch {
         return weights[rowIndex];
     }
 
+    /** Returns the size of the arrays, without the values that handles refer to. */
+    public long getCapacityBytes() {
+        return (long) weights.length * (columns.length + 1) * Long.BYTES;
+    }
+
+    /** Returns the size of a row's words and of the values that its handles refer to. */
+    public long getRowSizeBytes(int rowIndex, ValuePool pool) {
+        long sizeBytes = (columns.length + 1L) * Long.BYTES;
+        for (long[] column : columns) {
+            sizeBytes += Words.isHandle(column[rowIndex]) ? pool.getByteCount(column[rowIndex]) : 0;
+        }
+        return sizeBytes;
+    }
+
+    /** Returns the sum of {@link #getRowSizeBytes} over all rows. */
+    public long getSizeBytes(ValuePool pool) {
+        long sizeBytes = rowCount * (columns.length + 1L) * Long.BYTES;
+        for (long[] column : columns) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                sizeBytes += Words.isHandle(column[rowIndex]) ? pool.getByteCount(column[rowIndex]) : 0;
+            }
+        }
+        return sizeBytes;
+    }
+
     public void ensureCapacity(int capacity) {
         if (capacity > weights.length) {
             int newCapacity = Math.max(capacity, Math.max(8, 2 * weights.length));

@@ -43,6 +43,11 @@ public final class WorkBudget {
         }
     }
 
+    /** Returns the sum of the {@link #chargeRetainedBytes} calls on the current budget, which must exist. */
+    public static long getCurrentRetainedBytes() {
+        return CURRENT.get().retainedBytes;
+    }
+
     /** Counts {@code units} of work, and runs the monitor if a check is due. */
     public void charge(long units) {
         remainingUnits -= units;
@@ -61,11 +66,6 @@ public final class WorkBudget {
     /** Returns the sum of all charges, which does not depend on the machine or the clock. */
     public long getChargedUnits() {
         return checkedUnits + CHECK_INTERVAL_UNITS - remainingUnits;
-    }
-
-    /** Returns the sum of the {@link #chargeRetainedBytes} calls. */
-    public long getRetainedBytes() {
-        return retainedBytes;
     }
 
     /** Runs {@code task} on this thread with this budget as the current one. */

@@ -53,6 +53,16 @@ public final class ExpressionCosts {
                 && !Expressions.containsNode(expression, ExpressionCosts::isUnboundedNode);
     }
 
+    /** Returns conjuncts of {@code predicate} that cannot fail and together {@link #hasBoundedCost have a bounded cost}. */
+    public static Expression selectBoundedConjuncts(Expression predicate) {
+        Expression selected = Expressions.TRUE;
+        for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+            Expression extended = Expressions.and(selected, conjunct);
+            selected = hasBoundedCost(extended) && !Expressions.isFallible(conjunct) ? extended : selected;
+        }
+        return selected;
+    }
+
     private static boolean isUnboundedNode(Expression node) {
         return switch (node) {
             case Expression.Call call ->
@@ -73,6 +83,6 @@ public final class ExpressionCosts {
     private static boolean hasVariableLengthValue(Expression node) {
         return Stream.concat(Stream.of(node), node.getChildren().stream())
                 .map(operand -> operand.type().kind())
-                .anyMatch(kind -> kind == TypeKind.TEXT || kind == TypeKind.NUMERIC);
+                .anyMatch(kind -> kind == TypeKind.TEXT || kind == TypeKind.VARCHAR || kind == TypeKind.NUMERIC);
     }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
@@ -81,7 +80,10 @@ record ClusterFeedSource(
                         () -> router.readPages(
                                 new Snapshot(request.timestamp(), catalogs.getCatalog()), request, position))
                 .thenApply(result -> new RowPage(
-                        result.pages().stream().map(ReadPage::rows).toList(),
+                        result.pages().stream()
+                                .map(page ->
+                                        page.encodeAllRows(request.columns().size()))
+                                .toList(),
                         result.next() == null ? null : () -> readPage(request, result.next())));
     }
 }

@@ -4,24 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.RowFilter;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Filters and projects a relation's rows into a page. */
+/**
+ * Filters and projects a relation's rows into a page, in bounded time and memory. A chunk whose filter exceeds the bound goes
+ * into the page as {@link DeferredRows}.
+ */
 final class PageBuilder implements AutoCloseable {
     /** Bounds the time that one page keeps the shard from its next step to about a millisecond. */
     private static final int MAX_EXAMINED_ROW_COUNT = 8192;
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
+    /** A reader reserves memory for later pages from the size of the first. */
+    private static final int MAX_FIRST_PAGE_BYTES = MAX_PAGE_BYTES / ReadPage.GROWTH_AFTER_FIRST_PAGE;
+
+    private static final long MAX_PAGE_UNITS = 2 << 20;
+    private static final long MAX_CHUNK_UNITS = 8 << 20;
+
+    private final WorkBudget budget = new WorkBudget(this::checkWork);
+    private final ReadRequest request;
+    private final Expression predicate;
     private final ValuePool pool;
 
     /** A list of keys costs one probe for each row, and no compilation. Any other filter has a selector. */
@@ -32,10 +45,21 @@ final class PageBuilder implements AutoCloseable {
     private final Batch output;
     private long examinedRowCount;
     private long sizeBytes;
+    private long unitLimit;
+    private @Nullable Batch deferredRows;
+
+    private static final class WorkLimitException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        WorkLimitException() {
+            super(null, null, false, false);
+        }
+    }
 
     /** {@code scanRowCount} is the number of rows that all pages together examine. */
     PageBuilder(ReadRequest request, long scanRowCount, ValuePool pool) {
-        Expression predicate = Expressions.bindNow(request.filter(), request.timestamp());
+        this.request = request;
+        this.predicate = Expressions.bindNow(request.filter(), request.timestamp());
         this.pool = pool;
         this.keys = Equalities.findKeySet(predicate, pool);
         this.selector = keys == null ? new RowSelector(predicate, scanRowCount, pool) : null;
@@ -44,7 +68,30 @@ final class PageBuilder implements AutoCloseable {
     }
 
     boolean isFull() {
-        return examinedRowCount >= MAX_EXAMINED_ROW_COUNT || sizeBytes >= MAX_PAGE_BYTES;
+        return examinedRowCount >= MAX_EXAMINED_ROW_COUNT
+                || sizeBytes >= getMaxSizeBytes()
+                || deferredRows != null
+                || budget.getChargedUnits() >= MAX_PAGE_UNITS;
+    }
+
+    long getMaxSizeBytes() {
+        return request.position() == ReadRequest.START ? MAX_FIRST_PAGE_BYTES : MAX_PAGE_BYTES;
+    }
+
+    /** Returns the result of {@code task}, or null if it exceeded the work that one chunk may take. */
+    <T> @Nullable T tryCall(Supplier<T> task) {
+        unitLimit = budget.getChargedUnits() + MAX_CHUNK_UNITS;
+        try {
+            return budget.call(task);
+        } catch (WorkLimitException _) {
+            return null;
+        }
+    }
+
+    private void checkWork() {
+        if (budget.getChargedUnits() > unitLimit) {
+            throw new WorkLimitException();
+        }
     }
 
     /** Accounts for work, in rows, whether or not it yields any. */
@@ -52,8 +99,31 @@ final class PageBuilder implements AutoCloseable {
         examinedRowCount += rowCount;
     }
 
-    /** Adds the rows that pass the filter, and throws the error of a row for which the filter fails. */
-    void addRows(Batch rows) {
+    /**
+     * Adds the rows that pass the filter to a page that is not full, and throws the error of a row for which it fails.
+     *
+     * @return false, with nothing added, if they take more than {@code maxAddedBytes}
+     */
+    boolean tryAddRows(Batch rows, long maxAddedBytes) {
+        int oldRowCount = output.getRowCount();
+        long oldSizeBytes = sizeBytes;
+        Batch filtered = tryCall(() -> {
+            addMatches(rows);
+            return output;
+        });
+        if (filtered != null && sizeBytes - oldSizeBytes <= maxAddedBytes) {
+            return true;
+        }
+        output.setRowCount(oldRowCount);
+        sizeBytes = oldSizeBytes;
+        if (filtered == null) {
+            Batch unfiltered = DeferredRows.selectColumns(rows, request.columns(), predicate);
+            deferredRows = unfiltered.getSizeBytes(pool) <= maxAddedBytes ? unfiltered : null;
+        }
+        return deferredRows != null;
+    }
+
+    private void addMatches(Batch rows) {
         if (selector != null) {
             addSelectedRows(rows, selector);
             return;
@@ -61,7 +131,7 @@ final class PageBuilder implements AutoCloseable {
         long[] words = rows.getColumn(requireNonNull(keys).column());
         for (int row = 0; row < rows.getRowCount(); row++) {
             if (Words.isError(words[row])) {
-                throw createFilterFailure(words[row]);
+                throw RowFilter.createFailure(words[row]);
             }
             if (keys.words().contains(words[row])) {
                 addRow(rows, row);
@@ -69,15 +139,10 @@ final class PageBuilder implements AutoCloseable {
         }
     }
 
-    private static LockstepException createFilterFailure(long errorWord) {
-        ErrorCode code = Words.toError(errorWord);
-        return LockstepException.format(code, "the filter fails for a row with error=%s", code.getWireName());
-    }
-
     private void addSelectedRows(Batch rows, RowSelector selector) {
         selector.selectRows(rows);
         if (!selector.getErrors().isEmpty()) {
-            throw createFilterFailure(selector.getErrors().getWord(0, 0));
+            throw RowFilter.createFailure(selector.getErrors().getWord(0, 0));
         }
         for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
             addRow(rows, (int) selector.getMatches().getWeight(index));
@@ -92,7 +157,15 @@ final class PageBuilder implements AutoCloseable {
     }
 
     ReadPage build(long nextPosition, List<ViewError> errors) {
-        return ReadPage.of(output, pool, nextPosition, errors);
+        ReadPage page = ReadPage.of(output, pool, nextPosition, errors);
+        return deferredRows == null
+                ? page
+                : new ReadPage(
+                        page.rowCount() + deferredRows.getRowCount(),
+                        page.rows(),
+                        DeferredRows.encode(deferredRows, predicate, pool),
+                        nextPosition,
+                        errors);
     }
 
     private void addRow(Batch rows, int row) {

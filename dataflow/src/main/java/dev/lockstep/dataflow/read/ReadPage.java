@@ -12,17 +12,22 @@ import java.util.List;
  * Some of the rows that a {@link ReadRequest} asks for, with positive weights. Any page may be empty. A table's cell may
  * hold an error value.
  *
+ * @param rowCount includes the deferred rows
  * @param rows as {@link ColumnCodec#encodeBatch} writes them
+ * @param deferredRows empty, or {@link DeferredRows} that {@link #appendTo} still has to filter
  * @param nextPosition where the next page starts, or {@link #END}
  * @param errors on the last page, this shard's share of the view's errors at the timestamp
  */
-public record ReadPage(int rowCount, byte[] rows, long nextPosition, List<ViewError> errors) {
+public record ReadPage(int rowCount, byte[] rows, byte[] deferredRows, long nextPosition, List<ViewError> errors) {
     public static final long END = -1;
+
+    /** Later pages of a scan may be this many times as large as its first. */
+    public static final int GROWTH_AFTER_FIRST_PAGE = 8;
 
     public static ReadPage of(Batch rows, ValuePool pool, long nextPosition, List<ViewError> errors) {
         ByteWriter writer = new ByteWriter();
         new ColumnCodec().encodeBatch(rows, pool, writer);
-        return new ReadPage(rows.getRowCount(), writer.toByteArray(), nextPosition, errors);
+        return new ReadPage(rows.getRowCount(), writer.toByteArray(), new byte[0], nextPosition, errors);
     }
 
     public boolean isLast() {
@@ -32,12 +37,31 @@ public record ReadPage(int rowCount, byte[] rows, long nextPosition, List<ViewEr
     /** Appends the rows to a batch that has the requested columns. */
     public void appendTo(Batch batch, ValuePool pool) {
         new ColumnCodec().decodeBatch(new ByteReader(rows), batch, pool);
+        if (deferredRows.length > 0) {
+            DeferredRows.appendMatches(deferredRows, batch, pool);
+        }
+    }
+
+    /** Returns all rows, which have {@code columnCount} columns, in the encoding of {@link #rows}. */
+    public byte[] encodeAllRows(int columnCount) {
+        if (deferredRows.length == 0) {
+            return rows;
+        }
+        Batch batch = new Batch(columnCount);
+        ValuePool pool = new ValuePool();
+        appendTo(batch, pool);
+        return of(batch, pool, nextPosition, errors).rows;
+    }
+
+    public long getSizeBytes() {
+        return (long) rows.length + deferredRows.length;
     }
 
     public byte[] encode() {
         return new ByteWriter(rows.length + 32)
                 .writeVarint(rowCount)
                 .writeBytes(rows)
+                .writeBytes(deferredRows)
                 .writeSignedVarint(nextPosition)
                 .writeList(errors, ViewError::writeTo)
                 .toByteArray();
@@ -47,6 +71,7 @@ public record ReadPage(int rowCount, byte[] rows, long nextPosition, List<ViewEr
         ByteReader reader = new ByteReader(bytes);
         return new ReadPage(
                 reader.readVarintAsInt(),
+                reader.readBytes(),
                 reader.readBytes(),
                 reader.readSignedVarint(),
                 reader.readList(ViewError::readFrom));

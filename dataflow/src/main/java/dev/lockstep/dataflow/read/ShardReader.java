@@ -1,9 +1,12 @@
 package dev.lockstep.dataflow.read;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
@@ -26,8 +29,13 @@ import java.util.function.ToLongFunction;
  * steps. A view's source and errors are themselves kept by timestamp, because a new plan may move a view to other state.
  */
 public final class ShardReader {
-    /** Small enough that a range of wide rows does not exceed the page size by much. */
     private static final int RANGE_ROW_COUNT = 512;
+
+    /** A range whose rows are too large or too expensive for a page is read again, smaller by this factor. */
+    private static final int RANGE_DIVISOR = 8;
+
+    private static final int MAX_LOOKUP_BYTES = 8 << 20;
+    private static final int MAX_GARBAGE_BYTES = 1 << 20;
 
     private static final int MAX_LOOKUP_ROW_COUNT = 8192;
     private static final int CHUNK_COST_IN_ROWS = 8;
@@ -37,6 +45,8 @@ public final class ShardReader {
     private final SnapshotCache snapshots;
     private final Map<Integer, NavigableMap<Long, ViewSource>> sourcesByView = new HashMap<>();
     private final NavigableMap<Long, List<ViewError>> errorsByTimestamp = new TreeMap<>(Map.of(0L, List.of()));
+
+    private long garbageBytes;
 
     public ShardReader(StateStore store, BaseTables tables) {
         this.store = store;
@@ -140,26 +150,36 @@ public final class ShardReader {
             rows.clear();
             table.readChunk(position, request.timestamp(), rows);
             page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
-            page.addRows(rows);
+            page.tryAddRows(rows, Long.MAX_VALUE);
         }
         return ReadPage.END;
     }
 
     /** {@code filler} adds rows to the page and returns the next position. */
     private ReadPage buildPage(ReadRequest request, long scanRowCount, ToLongFunction<PageBuilder> filler) {
-        try (PageBuilder page = new PageBuilder(request, scanRowCount, store.getPool())) {
+        ValuePool pool = store.getPool();
+        long oldPoolBytes = pool.getSizeBytes();
+        try (PageBuilder page = new PageBuilder(request, scanRowCount, pool)) {
             long nextPosition = filler.applyAsLong(page);
             return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of());
+        } finally {
+            garbageBytes += pool.getSizeBytes() - oldPoolBytes;
+            if (garbageBytes > MAX_GARBAGE_BYTES) {
+                garbageBytes = 0;
+                pool.sweep();
+            }
         }
     }
 
     private ReadPage readSource(ViewSource source, ReadRequest request) {
         Batch rows = new Batch(source.table().getLayout().getWidth());
         if (request.position() == ReadRequest.START && tryLookUp(source, request, rows)) {
-            return buildPage(request, rows.getRowCount(), page -> {
-                addStoredRows(source, rows, page);
-                return ReadPage.END;
-            });
+            return buildPage(
+                    request,
+                    rows.getRowCount(),
+                    page -> tryAddStoredRows(source, rows, MAX_LOOKUP_BYTES, page)
+                            ? ReadPage.END
+                            : scanRows(source, request, rows, page));
         }
         return buildPage(request, source.table().getRowCount(), page -> scanRows(source, request, rows, page));
     }
@@ -169,11 +189,17 @@ public final class ShardReader {
         RowSnapshot snapshot = snapshots.openSnapshot(table, request.timestamp());
         long position = request.position();
         boolean isCaughtUp = snapshot.catchUp();
-        while (isCaughtUp && position < RowTable.POSITION_LIMIT && !page.isFull()) {
+        int rangeRowCount = RANGE_ROW_COUNT;
+        while (isCaughtUp && position < RowTable.POSITION_LIMIT && (position == request.position() || !page.isFull())) {
             rows.clear();
-            position = snapshot.readRange(position, RANGE_ROW_COUNT, rows);
-            page.countExaminedRows(RANGE_ROW_COUNT);
-            addStoredRows(source, rows, page);
+            long nextPosition = snapshot.readRange(position, rangeRowCount, rows);
+            page.countExaminedRows(Math.max(CHUNK_COST_IN_ROWS, rangeRowCount));
+            if (tryAddStoredRows(
+                    source, rows, rangeRowCount == 1 ? Long.MAX_VALUE : 2 * page.getMaxSizeBytes(), page)) {
+                position = nextPosition;
+            } else {
+                rangeRowCount /= RANGE_DIVISOR;
+            }
         }
         if (position == RowTable.POSITION_LIMIT) {
             return ReadPage.END;
@@ -206,19 +232,31 @@ public final class ShardReader {
         return true;
     }
 
-    private static void addStoredRows(ViewSource source, Batch rows, PageBuilder page) {
+    /** Adds all rows or none. One row, or rows without a limit, are added whatever it costs to derive them. */
+    private static boolean tryAddStoredRows(ViewSource source, Batch rows, long maxAddedBytes, PageBuilder page) {
+        if (rows.getRowCount() <= 1 || maxAddedBytes == Long.MAX_VALUE) {
+            return page.tryAddRows(deriveRows(source, rows), Long.MAX_VALUE);
+        }
+        Batch derived = page.tryCall(() -> deriveRows(source, rows));
+        return derived != null && page.tryAddRows(derived, maxAddedBytes);
+    }
+
+    private static Batch deriveRows(ViewSource source, Batch rows) {
         if (rows.getRowCount() <= TableDelta.MAX_ROW_COUNT) {
-            page.addRows(source.toViewRows().apply(rows));
-            return;
+            return source.toViewRows().apply(rows);
         }
         Batch chunk = new Batch(rows.getColumnCount());
+        Batch derived = null;
         for (int row = 0; row < rows.getRowCount(); row++) {
             chunk.appendRow(rows, row, 1);
             if (chunk.getRowCount() == TableDelta.MAX_ROW_COUNT || row == rows.getRowCount() - 1) {
-                addStoredRows(source, chunk, page);
+                Batch part = source.toViewRows().apply(chunk);
+                derived = derived != null ? derived : new Batch(part.getColumnCount());
+                derived.appendAll(part);
                 chunk.clear();
             }
         }
+        return requireNonNull(derived);
     }
 
     private void discardHistory(NavigableMap<Long, ?> valueByTimestamp) {

@@ -10,6 +10,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenCustomHashMap;
@@ -32,6 +33,7 @@ public final class ViewRewinder {
     private final List<Column> columns;
     private final int columnCount;
     private final long maxSizeBytes;
+    private final Expression infallibleFilter;
     private final Expression earlyFilter;
     private final ValuePool pool = new ValuePool();
 
@@ -50,9 +52,10 @@ public final class ViewRewinder {
         this.columnCount = columns.size();
         this.maxSizeBytes = maxSizeBytes;
         // A filter that can fail must see only the rows that the view had at the request's timestamp.
-        this.earlyFilter = Expressions.isFallible(request.filter())
+        this.infallibleFilter = Expressions.isFallible(request.filter())
                 ? Expressions.TRUE
                 : Expressions.bindNow(request.filter(), request.timestamp());
+        this.earlyFilter = ExpressionCosts.selectBoundedConjuncts(infallibleFilter);
     }
 
     /** Returns the read of the view at {@code laterTimestamp}, through which the deltas are added. */
@@ -63,7 +66,7 @@ public final class ViewRewinder {
 
     /** Returns the first column that the filter fixes. The deltas may omit the rows with other values there. */
     public Optional<KeyHashes> findKeyHashes() {
-        Equalities equalities = new Equalities(earlyFilter);
+        Equalities equalities = new Equalities(infallibleFilter);
         for (int index = 0; index < columnCount; index++) {
             Expression column =
                     new Expression.ColumnReference(index, columns.get(index).type());
@@ -143,7 +146,7 @@ public final class ViewRewinder {
 
     private ReadPage buildPage(Batch rows) {
         try (PageBuilder page = new PageBuilder(request, rows.getRowCount(), pool)) {
-            page.addRows(rows);
+            page.tryAddRows(rows, Long.MAX_VALUE);
             return page.build(ReadPage.END, List.of());
         } finally {
             pool.sweep();

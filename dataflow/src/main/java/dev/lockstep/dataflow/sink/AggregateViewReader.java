@@ -12,8 +12,8 @@ record AggregateViewReader(AggregateOperator aggregate, ViewMapper mapper, int r
     public Batch apply(Batch stored) {
         Batch viewRows = new Batch(width);
         long mark = scratch.getMark();
-        aggregate.finishSums(stored);
-        mapper.mapRows(stored, new ViewMapper.Receiver() {
+
+        ViewMapper.Receiver receiver = new ViewMapper.Receiver() {
             @Override
             public void acceptRows(Batch routedRows) {
                 for (int row = 0; row < routedRows.getRowCount(); row++) {
@@ -27,8 +27,13 @@ record AggregateViewReader(AggregateOperator aggregate, ViewMapper mapper, int r
             public void acceptError(int rowRoute, long errorWord, long weight) {
                 // The sink counted the error when the row was stored.
             }
-        });
-        scratch.release(mark);
+        };
+        try {
+            aggregate.finishSums(stored);
+            mapper.mapRows(stored, receiver);
+        } finally {
+            scratch.release(mark);
+        }
         return viewRows;
     }
 }

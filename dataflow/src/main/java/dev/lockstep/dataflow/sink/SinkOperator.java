@@ -25,6 +25,7 @@ import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     private final @Nullable RowAccumulator pendingRows;
 
     private boolean isPublishing;
+    private @Nullable Consumer<Batch> collector;
 
     /** @param storesRows whether the views are read later, which the result of an ad hoc query is not */
     public SinkOperator(OperatorContext context, Operator.Sink sink, DeltaCodec codec, boolean storesRows) {
@@ -110,6 +112,11 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     /** Makes the sink output deltas, which it does not while it is backfilled. */
     public void startPublishing() {
         isPublishing = true;
+    }
+
+    /** Passes each chunk of the consolidated delta to {@code newCollector}, without encoding it. */
+    public void setCollector(Consumer<Batch> newCollector) {
+        collector = newCollector;
     }
 
     /** Makes the views readable; {@code input} is the operator that feeds this sink. */
@@ -198,7 +205,9 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
                 scratch.release(mark);
             }
         }
-        if (isPublishing) {
+        if (collector != null) {
+            collector.accept(Batches.projectColumns(routedRows, viewColumns));
+        } else if (isPublishing) {
             writer.addRows(Batches.projectColumns(routedRows, viewColumns), sortedRows, ends);
         }
     }
