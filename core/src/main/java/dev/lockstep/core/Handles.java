@@ -16,6 +16,17 @@ public final class Handles {
         return signs >= 0;
     }
 
+    /** Returns the end of the shortest run of rows from {@code from} on whose handles have at least {@code sizeBytes}, or {@code to}. */
+    public static int findSizeLimit(long[][] columns, int from, int to, long sizeBytes, ValuePool pool) {
+        int end = from;
+        for (long remainingBytes = sizeBytes; end < to && remainingBytes > 0; end++) {
+            for (long[] words : columns) {
+                remainingBytes -= Words.isHandle(words[end]) ? pool.getByteCount(words[end]) : 0;
+            }
+        }
+        return end;
+    }
+
     /** Sets {@code hashes[0..to - from)} to {@link ValuePool#hash} of each of {@code words[from..to)}. */
     public void hashAll(long[] words, int from, int to, long[] hashes, ValuePool pool) {
         System.arraycopy(words, from, hashes, 0, to - from);

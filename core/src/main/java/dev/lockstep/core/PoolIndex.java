@@ -7,78 +7,101 @@ package dev.lockstep.core;
 final class PoolIndex {
     private static final int INITIAL_SLOT_COUNT = 4;
 
+    /** A smaller partition keeps its slots, so that the values of one step do not make it grow and shrink each time. */
+    private static final int MIN_SHRINKING_SLOT_COUNT = 4096;
+
+    private static final int SHRINK_RATIO = 8;
+
+    private final PoolMemory memory;
     private final double loadLimit;
-    private long[] slots = new long[INITIAL_SLOT_COUNT];
+    private long address;
+    private int mask = INITIAL_SLOT_COUNT - 1;
     private int entryCount;
 
-    PoolIndex(double loadLimit) {
+    PoolIndex(PoolMemory memory, double loadLimit) {
+        this.memory = memory;
         this.loadLimit = loadLimit;
+        this.address = memory.allocateTable(INITIAL_SLOT_COUNT * Long.BYTES);
     }
 
     /** Returns the entry of {@code pool} that has these bytes, or -1. */
     int find(long hash, byte[] bytes, int offset, int length, ValuePool pool) {
-        int mask = slots.length - 1;
-        for (int index = getHomeIndex(hash); slots[index] != 0; index = (index + 1) & mask) {
-            int entry = (int) slots[index] - 1;
-            if ((slots[index] ^ hash) >>> Integer.SIZE == 0 && pool.hasBytes(entry, bytes, offset, length)) {
-                return entry;
+        long slot;
+        for (int index = getHomeIndex(hash); (slot = getSlot(index)) != 0; index = (index + 1) & mask) {
+            if ((slot ^ hash) >>> Integer.SIZE == 0 && pool.hasBytes((int) slot - 1, bytes, offset, length)) {
+                return (int) slot - 1;
             }
         }
         return -1;
     }
 
     long loadHomeSlot(long hash) {
-        return slots[getHomeIndex(hash)];
+        return getSlot(getHomeIndex(hash));
     }
 
     /** Returns the first entry whose slot has the top bits of {@code hash}, or -1. */
     int findCandidate(long hash) {
-        int index = getHomeIndex(hash);
-        while (slots[index] != 0 && (slots[index] ^ hash) >>> Integer.SIZE != 0) {
-            index = (index + 1) & (slots.length - 1);
+        for (int index = getHomeIndex(hash); ; index = (index + 1) & mask) {
+            long slot = getSlot(index);
+            if (slot == 0 || (slot ^ hash) >>> Integer.SIZE == 0) {
+                return (int) slot - 1;
+            }
         }
-        return (int) slots[index] - 1;
     }
 
     void add(long hash, int entry) {
-        if (++entryCount > loadLimit * slots.length) {
-            long[] oldSlots = slots;
-            slots = new long[2 * oldSlots.length];
-            for (long slot : oldSlots) {
-                if (slot != 0) {
-                    store(slot);
-                }
-            }
+        if (++entryCount > loadLimit * (mask + 1)) {
+            resize(2 * (mask + 1));
         }
         store((hash >>> Integer.SIZE << Integer.SIZE) | (entry + 1));
     }
 
     /** Removes an entry by shifting the rest of its run backward, which keeps probe sequences contiguous. */
     void remove(long hash, int entry) {
-        int mask = slots.length - 1;
         int emptyIndex = getHomeIndex(hash);
-        while ((int) slots[emptyIndex] != entry + 1) {
+        while ((int) getSlot(emptyIndex) != entry + 1) {
             emptyIndex = (emptyIndex + 1) & mask;
         }
-        for (int index = (emptyIndex + 1) & mask; slots[index] != 0; index = (index + 1) & mask) {
-            if (((index - getHomeIndex(slots[index])) & mask) >= ((index - emptyIndex) & mask)) {
-                slots[emptyIndex] = slots[index];
+        long slot;
+        for (int index = (emptyIndex + 1) & mask; (slot = getSlot(index)) != 0; index = (index + 1) & mask) {
+            if (((index - getHomeIndex(slot)) & mask) >= ((index - emptyIndex) & mask)) {
+                memory.putWord(address, emptyIndex, slot);
                 emptyIndex = index;
             }
         }
-        slots[emptyIndex] = 0;
-        entryCount--;
+        memory.putWord(address, emptyIndex, 0);
+        if (--entryCount < mask / (4 * SHRINK_RATIO) && mask >= MIN_SHRINKING_SLOT_COUNT) {
+            resize((mask + 1) / SHRINK_RATIO);
+        }
+    }
+
+    private void resize(int slotCount) {
+        long oldAddress = address;
+        int oldSlotCount = mask + 1;
+        address = memory.allocateTable(slotCount * Long.BYTES);
+        mask = slotCount - 1;
+        for (int index = 0; index < oldSlotCount; index++) {
+            long slot = memory.getWord(oldAddress, index);
+            if (slot != 0) {
+                store(slot);
+            }
+        }
+        memory.freeTable(oldAddress, oldSlotCount * Long.BYTES);
     }
 
     private void store(long slot) {
         int index = getHomeIndex(slot);
-        while (slots[index] != 0) {
-            index = (index + 1) & (slots.length - 1);
+        while (getSlot(index) != 0) {
+            index = (index + 1) & mask;
         }
-        slots[index] = slot;
+        memory.putWord(address, index, slot);
+    }
+
+    private long getSlot(int index) {
+        return memory.getWord(address, index);
     }
 
     private int getHomeIndex(long hashOrSlot) {
-        return (int) (hashOrSlot >>> Integer.SIZE) & (slots.length - 1);
+        return (int) (hashOrSlot >>> Integer.SIZE) & mask;
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.core;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +9,10 @@ import org.jspecify.annotations.Nullable;
  * a short value, such as a text key or a UUID:
  *
  * <pre>
- * | hash | reference count, then a byte: the length, SEPARATE or FREE | bytes 0 to 7, or their offset | bytes 8 to 15 |
+ * | hash | reference count, then the length in a byte | bytes 0 to 7        | bytes 8 to 15 |
+ * | hash | reference count, then SEPARATE             | address             | length        |
+ * |      | FREE                                       | the next free index |               |
  * </pre>
- *
- * <p>Longer values are in a {@link ByteArena}, so that millions of values are not millions of objects for the garbage
- * collector. Only the longest have an array each.
  */
 final class PoolPage {
     static final int INDEX_BITS = 14;
@@ -20,41 +20,87 @@ final class PoolPage {
 
     private static final int INITIAL_CAPACITY = 16;
     private static final int ENTRY_WORDS = 4;
+    private static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
+    private static final int HASH = 0;
     private static final int STATE = 1;
     private static final int FIRST_BYTES = 2;
     private static final int LAST_BYTES = 3;
     private static final int MAX_INLINE_LENGTH = 2 * Long.BYTES;
-
+    private static final int MAX_CACHED_LENGTH = 64;
     private static final int SEPARATE = 0xFE;
     private static final int FREE = 0xFF;
+    private static final int WORDS_PER_SUMMARY_BIT = CAPACITY / Long.SIZE / Long.SIZE;
 
+    private final PoolMemory memory;
     private final boolean cachesArrays;
-    private long[] entries = new long[ENTRY_WORDS * INITIAL_CAPACITY];
+    private long address;
+    private int capacity = INITIAL_CAPACITY;
+    private int indexLimit;
+    private int entryCount;
+    private int firstFreeIndex = -1;
     private byte[] @Nullable [] arrays = new byte[0][];
-    private final ByteArena arena = new ByteArena();
 
-    /** @param cachesArrays whether {@link #getBytes} keeps the copy that it makes */
-    PoolPage(boolean cachesArrays) {
+    /** A bit for each entry that may be without references. */
+    private long[] candidateWords = new long[WORDS_PER_SUMMARY_BIT];
+
+    /** A bit for each group of {@link #candidateWords} that has a bit set. */
+    private long candidateSummary;
+
+    /** @param cachesArrays whether {@link #getBytes} keeps the copy that it makes of a short value */
+    PoolPage(PoolMemory memory, boolean cachesArrays) {
+        this.memory = memory;
         this.cachesArrays = cachesArrays;
+        this.address = memory.allocateTable(capacity * ENTRY_BYTES);
+    }
+
+    boolean isEmpty() {
+        return entryCount == 0;
+    }
+
+    boolean isFull() {
+        return entryCount == CAPACITY;
     }
 
     long getHash(int index) {
-        return entries[ENTRY_WORDS * index];
+        return getWord(index, HASH);
     }
 
     /** Loads both ends of an entry into the cache, and returns a value that depends on them. */
     long loadEntry(int index) {
-        return entries[ENTRY_WORDS * index] + entries[ENTRY_WORDS * index + LAST_BYTES];
+        return getWord(index, HASH) + getWord(index, LAST_BYTES);
     }
 
     /** Changes an entry's reference count and returns the new one. */
     long addReferences(int index, int count) {
-        return (entries[ENTRY_WORDS * index + STATE] += (long) count << Byte.SIZE) >> Byte.SIZE;
+        long state = getWord(index, STATE) + ((long) count << Byte.SIZE);
+        putWord(index, STATE, state);
+        return state >> Byte.SIZE;
     }
 
     boolean isUnreferenced(int index) {
-        long state = entries[ENTRY_WORDS * index + STATE];
+        long state = getWord(index, STATE);
         return state != FREE && state >> Byte.SIZE == 0;
+    }
+
+    /** Marks an entry for the next sweep, and returns whether it is the page's first such entry. */
+    boolean addSweepCandidate(int index) {
+        boolean isFirst = candidateSummary == 0;
+        candidateWords[index / Long.SIZE] |= 1L << index;
+        candidateSummary |= 1L << (index / Long.SIZE / WORDS_PER_SUMMARY_BIT);
+        return isFirst;
+    }
+
+    /** Unmarks the marked entries, and passes their indexes to {@code consumer}. */
+    void drainSweepCandidates(IntConsumer consumer) {
+        for (; candidateSummary != 0; candidateSummary &= candidateSummary - 1) {
+            int firstWord = Long.numberOfTrailingZeros(candidateSummary) * WORDS_PER_SUMMARY_BIT;
+            for (int word = firstWord; word < firstWord + WORDS_PER_SUMMARY_BIT; word++) {
+                for (long bits = candidateWords[word]; bits != 0; bits &= bits - 1) {
+                    consumer.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+                }
+                candidateWords[word] = 0;
+            }
+        }
     }
 
     byte[] getBytes(int index) {
@@ -62,38 +108,40 @@ final class PoolPage {
         if (bytes != null) {
             return bytes;
         }
-        bytes = new byte[getLengthCode(index)];
-        if (bytes.length > MAX_INLINE_LENGTH) {
-            System.arraycopy(arena.getArray(), getOffset(index), bytes, 0, bytes.length);
-        } else {
-            for (int position = 0; position < bytes.length; position++) {
-                bytes[position] = (byte)
-                        (entries[ENTRY_WORDS * index + FIRST_BYTES + position / Long.BYTES] >>> (position * Byte.SIZE));
-            }
-        }
-        if (cachesArrays) {
-            setArray(index, bytes);
+        int length = getByteCount(index);
+        bytes = length > MAX_INLINE_LENGTH
+                ? memory.getValue(getWord(index, FIRST_BYTES), length)
+                : copyInlineBytes(index, length);
+        if (cachesArrays && length <= MAX_CACHED_LENGTH) {
+            arrays = index < arrays.length ? arrays : Arrays.copyOf(arrays, capacity);
+            arrays[index] = bytes;
         }
         return bytes;
     }
 
     /** Appends a value without a length prefix. */
     void writeBytes(int index, ByteWriter writer) {
-        int length = getLengthCode(index);
+        int length = getByteCount(index);
+        byte[] target = writer.reserve(Math.max(length, MAX_INLINE_LENGTH));
         if (length <= MAX_INLINE_LENGTH) {
-            byte[] target = writer.reserve(MAX_INLINE_LENGTH);
-            LittleEndian.setLong(target, writer.getSize(), entries[ENTRY_WORDS * index + FIRST_BYTES]);
-            LittleEndian.setLong(target, writer.getSize() + Long.BYTES, entries[ENTRY_WORDS * index + LAST_BYTES]);
-            writer.setSize(writer.getSize() + length);
-        } else if (length == SEPARATE) {
-            writer.writeRaw(getBytes(index));
+            LittleEndian.setLong(target, writer.getSize(), getWord(index, FIRST_BYTES));
+            LittleEndian.setLong(target, writer.getSize() + Long.BYTES, getWord(index, LAST_BYTES));
         } else {
-            writer.writeRaw(arena.getArray(), getOffset(index), length);
+            memory.copyValue(getWord(index, FIRST_BYTES), target, writer.getSize(), length);
         }
+        writer.setSize(writer.getSize() + length);
     }
 
     int getByteCount(int index) {
-        return getLengthCode(index) == SEPARATE ? getBytes(index).length : getLengthCode(index);
+        int lengthCode = (int) getWord(index, STATE) & 0xFF;
+        return lengthCode == SEPARATE ? (int) getWord(index, LAST_BYTES) : lengthCode;
+    }
+
+    /** Returns the 8 bytes of a value from {@code 8 * wordIndex} on, little-endian; those beyond its length are arbitrary. */
+    long getValueWord(int index, int wordIndex) {
+        return getByteCount(index) <= MAX_INLINE_LENGTH
+                ? getWord(index, FIRST_BYTES + wordIndex)
+                : memory.getValueWord(getWord(index, FIRST_BYTES), wordIndex);
     }
 
     boolean hasBytes(int index, byte[] bytes, int offset, int length) {
@@ -101,56 +149,89 @@ final class PoolPage {
             return false;
         }
         if (length <= MAX_INLINE_LENGTH) {
-            return entries[ENTRY_WORDS * index + FIRST_BYTES] == readFirstBytes(bytes, offset, length)
-                    && entries[ENTRY_WORDS * index + LAST_BYTES] == readLastBytes(bytes, offset, length);
+            return getWord(index, FIRST_BYTES) == readFirstBytes(bytes, offset, length)
+                    && getWord(index, LAST_BYTES) == readLastBytes(bytes, offset, length);
         }
-        boolean isPacked = length <= ByteArena.MAX_LENGTH;
-        int start = isPacked ? getOffset(index) : 0;
-        return Arrays.equals(
-                isPacked ? arena.getArray() : getBytes(index), start, start + length, bytes, offset, offset + length);
+        return memory.hasValue(getWord(index, FIRST_BYTES), bytes, offset, length);
     }
 
-    /** Stores a copy of the bytes at a free index, or at the next unused one. */
-    void store(int index, long hash, byte[] bytes, int offset, int length) {
-        int start = ENTRY_WORDS * index;
-        if (start == entries.length) {
-            entries = Arrays.copyOf(entries, 2 * start);
-        }
-        if (length <= MAX_INLINE_LENGTH) {
-            entries[start + FIRST_BYTES] = readFirstBytes(bytes, offset, length);
-            entries[start + LAST_BYTES] = readLastBytes(bytes, offset, length);
-        } else if (length <= ByteArena.MAX_LENGTH) {
-            entries[start + FIRST_BYTES] = arena.store(bytes, offset, length);
-        } else {
-            setArray(index, Arrays.copyOfRange(bytes, offset, offset + length));
-        }
-        entries[start] = hash;
-        entries[start + STATE] = length <= ByteArena.MAX_LENGTH ? length : SEPARATE;
+    /** Stores a copy of the bytes in a page that is not full, and returns the entry's index. */
+    int addEntry(long hash, byte[] bytes, int offset, int length) {
+        int index = allocateIndex();
+        boolean isInline = length <= MAX_INLINE_LENGTH;
+        putWord(index, HASH, hash);
+        putWord(index, STATE, isInline ? length : SEPARATE);
+        putWord(
+                index,
+                FIRST_BYTES,
+                isInline ? readFirstBytes(bytes, offset, length) : memory.storeValue(bytes, offset, length));
+        putWord(index, LAST_BYTES, isInline ? readLastBytes(bytes, offset, length) : length);
+        entryCount++;
+        return index;
     }
 
-    void free(int index) {
+    void removeEntry(int index) {
         if (index < arrays.length && arrays[index] != null) {
             arrays[index] = null;
         }
-        if (getLengthCode(index) > MAX_INLINE_LENGTH && getLengthCode(index) != SEPARATE) {
-            arena.free(getOffset(index), getLengthCode(index));
+        int length = getByteCount(index);
+        if (length > MAX_INLINE_LENGTH) {
+            memory.freeValue(getWord(index, FIRST_BYTES), length);
         }
-        entries[ENTRY_WORDS * index + STATE] = FREE;
-    }
-
-    private void setArray(int index, byte[] bytes) {
-        if (index >= arrays.length) {
-            arrays = Arrays.copyOf(arrays, entries.length / ENTRY_WORDS);
+        putWord(index, STATE, FREE);
+        putWord(index, FIRST_BYTES, firstFreeIndex);
+        firstFreeIndex = index;
+        if (--entryCount == 0) {
+            firstFreeIndex = -1;
+            indexLimit = 0;
         }
-        arrays[index] = bytes;
     }
 
-    private int getLengthCode(int index) {
-        return (int) entries[ENTRY_WORDS * index + STATE] & 0xFF;
+    /** Frees the memory of an empty page. */
+    void free() {
+        memory.freeTable(address, capacity * ENTRY_BYTES);
     }
 
-    private int getOffset(int index) {
-        return (int) entries[ENTRY_WORDS * index + FIRST_BYTES];
+    private int allocateIndex() {
+        int index = firstFreeIndex;
+        if (index >= 0) {
+            firstFreeIndex = (int) getWord(index, FIRST_BYTES);
+            return index;
+        }
+        if (indexLimit == capacity) {
+            grow();
+        }
+        return indexLimit++;
+    }
+
+    private void grow() {
+        int newCapacity = 4 * capacity;
+        long newAddress = memory.allocateTable(newCapacity * ENTRY_BYTES);
+        for (int word = 0; word < capacity * ENTRY_WORDS; word++) {
+            memory.putWord(newAddress, word, memory.getWord(address, word));
+        }
+        free();
+        address = newAddress;
+        capacity = newCapacity;
+        candidateWords = Arrays.copyOf(candidateWords, Math.max(WORDS_PER_SUMMARY_BIT, capacity / Long.SIZE));
+    }
+
+    private byte[] copyInlineBytes(int index, int length) {
+        byte[] bytes = new byte[length];
+        long word = getWord(index, FIRST_BYTES);
+        for (int position = 0; position < length; position++) {
+            word = position == Long.BYTES ? getWord(index, LAST_BYTES) : word;
+            bytes[position] = (byte) (word >>> (position * Byte.SIZE));
+        }
+        return bytes;
+    }
+
+    private long getWord(int index, int field) {
+        return memory.getWord(address, ENTRY_WORDS * index + field);
+    }
+
+    private void putWord(int index, int field, long value) {
+        memory.putWord(address, ENTRY_WORDS * index + field, value);
     }
 
     private static long readFirstBytes(byte[] bytes, int offset, int length) {

@@ -64,6 +64,9 @@ public final class TextWords {
         if (left == right || (left | right) >= 0) {
             return Long.compare(left, right);
         }
+        if (Words.isHandle(left) && Words.isHandle(right)) {
+            return pool.compareBytes(left, right);
+        }
         return Arrays.compareUnsigned(toUtf8(left, pool), toUtf8(right, pool));
     }
 

@@ -1,6 +1,8 @@
 package dev.lockstep.core;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * valid until the next {@link #sweep}.
  */
 public final class ValuePool {
-    private static final int INITIAL_CAPACITY = 16;
+
     private static final int PARTITION_BITS = 6;
     private static final int ENTRY_OVERHEAD_BYTES = 40;
 
@@ -24,19 +26,34 @@ public final class ValuePool {
     private static final int LARGE_VALUE_BYTES = 16 << 10;
 
     /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
-    private PoolPage[] pages = {new PoolPage(true)};
+    private @Nullable PoolPage[] pages = new PoolPage[1];
 
     private final @Nullable PoolIndex[] partitions = new PoolIndex[1 << PARTITION_BITS];
-    private final IntStack freeEntries = new IntStack();
-    private final IntStack sweepCandidates = new IntStack();
+    private final PoolMemory memory;
+    private final BitSet fullPages = new BitSet();
+    private final IntStack pagesToSweep = new IntStack();
+    private int[] sweepBlock = new int[0];
+    private int sweepBlockSize;
     private Runnable largeValueListener = () -> {};
-    private int entryLimit;
+
+    /** The first page that is not full. New entries go there, so that the last pages become empty when the pool shrinks. */
+    private int openPageIndex;
+
     private int entryCount;
     private long contentBytes;
 
     /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long checksum;
+
+    /** Creates a pool on the Java heap. */
+    public ValuePool() {
+        this(new HeapPoolMemory());
+    }
+
+    public ValuePool(PoolMemory memory) {
+        this.memory = memory;
+    }
 
     public long intern(byte[] bytes) {
         return intern(bytes, 0, bytes.length);
@@ -65,7 +82,7 @@ public final class ValuePool {
         largeValueListener = listener;
     }
 
-    /** Returns a handle's bytes, which the caller must not modify. */
+    /** Returns a handle's bytes, which the caller must not modify. They may be a copy. */
     public byte[] getBytes(long handle) {
         return getPage(handle).getBytes(getIndex(handle));
     }
@@ -73,6 +90,22 @@ public final class ValuePool {
     /** Appends a handle's bytes without a length prefix and without allocating. */
     public void writeBytes(long handle, ByteWriter writer) {
         getPage(handle).writeBytes(getIndex(handle), writer);
+    }
+
+    /** Compares the bytes of two handles as unsigned numbers, without copying them. */
+    public int compareBytes(long left, long right) {
+        int leftLength = getByteCount(left);
+        int rightLength = getByteCount(right);
+        int commonLength = Math.min(leftLength, rightLength);
+        for (int offset = 0; offset < commonLength; offset += Long.BYTES) {
+            long leftWord = getPage(left).getValueWord(getIndex(left), offset / Long.BYTES);
+            long rightWord = getPage(right).getValueWord(getIndex(right), offset / Long.BYTES);
+            if (leftWord != rightWord
+                    && offset + Long.numberOfTrailingZeros(leftWord ^ rightWord) / Byte.SIZE < commonLength) {
+                return Long.compareUnsigned(Long.reverseBytes(leftWord), Long.reverseBytes(rightWord));
+            }
+        }
+        return Integer.compare(leftLength, rightLength);
     }
 
     /** Loads the entries of the handles among {@code words[from..to)}, so that their cache misses overlap. */
@@ -91,6 +124,7 @@ public final class ValuePool {
      * #intern} will read.
      */
     void findCandidates(long[] hashes, int count, long[] handles) {
+        memory.recordAccesses(count);
         long sum = 0;
         for (int index = 0; index < count && entryCount >= MIN_PREFETCHED_ENTRY_COUNT; index++) {
             sum += getPartition(hashes[index]).loadHomeSlot(hashes[index]);
@@ -130,7 +164,7 @@ public final class ValuePool {
         if (Words.isHandle(word)) {
             long referenceCount = getPage(word).addReferences(getIndex(word), -1);
             if (referenceCount == 0) {
-                sweepCandidates.push((int) word);
+                addSweepCandidate((int) word);
             } else if (referenceCount < 0) {
                 throw new IllegalStateException("released handle has no references: entry=" + (int) word);
             }
@@ -139,28 +173,49 @@ public final class ValuePool {
 
     /** Frees every value without references, in time proportional to the candidates since the last sweep. */
     public void sweep() {
-        while (!sweepCandidates.isEmpty()) {
-            int count = Math.min(sweepCandidates.size, PREFETCH_BLOCK_SIZE);
-            prefetchSweep(count);
-            for (int index = 0; index < count; index++) {
-                int entry = sweepCandidates.pop();
-                if (getPage(entry).isUnreferenced(getIndex(entry))) {
-                    removeEntry(entry);
-                }
-            }
+        while (!pagesToSweep.isEmpty()) {
+            int firstEntry = pagesToSweep.pop() << PoolPage.INDEX_BITS;
+            getPage(firstEntry).drainSweepCandidates(index -> addToSweepBlock(firstEntry + index));
+        }
+        sweepBlock();
+    }
+
+    /** Discards all values of a pool whose memory has been freed, so that a later use of a handle throws. */
+    public void detachMemory() {
+        pages = new PoolPage[0];
+        Arrays.fill(partitions, null);
+    }
+
+    private void addToSweepBlock(int entry) {
+        if (sweepBlockSize == sweepBlock.length) {
+            sweepBlock = Arrays.copyOf(sweepBlock, 4 * sweepBlockSize + 4);
+        }
+        sweepBlock[sweepBlockSize++] = entry;
+        if (sweepBlockSize == PREFETCH_BLOCK_SIZE) {
+            sweepBlock();
         }
     }
 
-    /** Loads the entries of the next {@code count} candidates, and then their slots. */
-    private void prefetchSweep(int count) {
-        long sum = 0;
-        int from = entryCount < MIN_PREFETCHED_ENTRY_COUNT ? sweepCandidates.size : sweepCandidates.size - count;
-        for (int index = from; index < sweepCandidates.size; index++) {
-            int entry = sweepCandidates.elements[index];
-            sum += getPage(entry).loadEntry(getIndex(entry));
+    private void sweepBlock() {
+        if (entryCount >= MIN_PREFETCHED_ENTRY_COUNT) {
+            prefetchSweepBlock();
         }
-        for (int index = from; index < sweepCandidates.size; index++) {
-            long hash = hash(Words.FIRST_HANDLE + sweepCandidates.elements[index]);
+        for (int index = 0; index < sweepBlockSize; index++) {
+            if (getPage(sweepBlock[index]).isUnreferenced(getIndex(sweepBlock[index]))) {
+                removeEntry(sweepBlock[index]);
+            }
+        }
+        sweepBlockSize = 0;
+    }
+
+    /** Loads the entries of the block's candidates, and then their slots. */
+    private void prefetchSweepBlock() {
+        long sum = 0;
+        for (int index = 0; index < sweepBlockSize; index++) {
+            sum += getPage(sweepBlock[index]).loadEntry(getIndex(sweepBlock[index]));
+        }
+        for (int index = 0; index < sweepBlockSize; index++) {
+            long hash = hash(Words.FIRST_HANDLE + sweepBlock[index]);
             sum += getPartition(hash).loadHomeSlot(hash);
         }
         checksum += sum;
@@ -183,60 +238,66 @@ public final class ValuePool {
         PoolIndex partition = partitions[index];
         if (partition == null) {
             // Partitions fill at the same rate, so different load limits keep them from growing at the same time.
-            partition = new PoolIndex(0.4 + 0.25 * index / partitions.length);
+            partition = new PoolIndex(memory, 0.4 + 0.25 * index / partitions.length);
             partitions[index] = partition;
         }
         return partition;
     }
 
     private int addEntry(long hash, byte[] bytes, int offset, int length) {
-        int entry = freeEntries.isEmpty() ? entryLimit++ : freeEntries.pop();
-        int pageIndex = entry >>> PoolPage.INDEX_BITS;
-        if (pageIndex == pages.length) {
-            pages = Arrays.copyOf(pages, pageIndex + 1);
-            pages[pageIndex] = new PoolPage(pageIndex < CACHING_PAGE_COUNT);
+        PoolPage page = openPage();
+        int entry = Math.multiplyExact(openPageIndex, PoolPage.CAPACITY) + page.addEntry(hash, bytes, offset, length);
+        if (page.isFull()) {
+            fullPages.set(openPageIndex);
+            openPageIndex = fullPages.nextClearBit(openPageIndex);
         }
-        pages[pageIndex].store(getIndex(entry), hash, bytes, offset, length);
         entryCount++;
         contentBytes += length;
-        sweepCandidates.push(entry);
+        addSweepCandidate(entry);
         return entry;
     }
 
+    private PoolPage openPage() {
+        if (openPageIndex == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * openPageIndex);
+        }
+        PoolPage page = pages[openPageIndex];
+        if (page == null) {
+            page = new PoolPage(memory, openPageIndex < CACHING_PAGE_COUNT);
+            pages[openPageIndex] = page;
+        }
+        return page;
+    }
+
+    private void addSweepCandidate(int entry) {
+        if (getPage(entry).addSweepCandidate(getIndex(entry))) {
+            pagesToSweep.push(entry >>> PoolPage.INDEX_BITS);
+        }
+    }
+
     private void removeEntry(int entry) {
-        long hash = getPage(entry).getHash(getIndex(entry));
+        int pageIndex = entry >>> PoolPage.INDEX_BITS;
+        PoolPage page = getPage(entry);
+        long hash = page.getHash(getIndex(entry));
         getPartition(hash).remove(hash, entry);
         entryCount--;
         contentBytes -= getByteCount(entry);
-        getPage(entry).free(getIndex(entry));
-        freeEntries.push(entry);
+        if (page.isFull()) {
+            fullPages.clear(pageIndex);
+            openPageIndex = Math.min(openPageIndex, pageIndex);
+        }
+        page.removeEntry(getIndex(entry));
+        if (page.isEmpty() && pageIndex > 0) {
+            page.free();
+            pages[pageIndex] = null;
+        }
     }
 
     private PoolPage getPage(long handleOrEntry) {
-        return pages[(int) handleOrEntry >>> PoolPage.INDEX_BITS];
+        return Objects.requireNonNull(pages[(int) handleOrEntry >>> PoolPage.INDEX_BITS]);
     }
 
     private static int getIndex(long handleOrEntry) {
         return (int) handleOrEntry & (PoolPage.CAPACITY - 1);
-    }
-
-    private static final class IntStack {
-        private int[] elements = new int[INITIAL_CAPACITY];
-        private int size;
-
-        boolean isEmpty() {
-            return size == 0;
-        }
-
-        void push(int element) {
-            if (size == elements.length) {
-                elements = Arrays.copyOf(elements, 2 * size);
-            }
-            elements[size++] = element;
-        }
-
-        int pop() {
-            return elements[--size];
-        }
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -31,6 +32,22 @@ final class ValuePoolTest {
             assertThat(pool.getValueCount()).isEqualTo(retained.size());
             retained.forEach(
                     (text, word) -> assertThat(TextWords.fromString(text, pool)).isEqualTo(word));
+        }
+    }
+
+    @Test
+    void comparesValuesAsUnsignedBytes() {
+        ValuePool pool = new ValuePool();
+        Random random = new Random(1);
+        for (int round = 0; round < 20_000; round++) {
+            byte[] left = new byte[1 + random.nextInt(round % 2 == 0 ? 24 : 200)];
+            random.nextBytes(left);
+            byte[] right = Arrays.copyOf(left, 1 + random.nextInt(left.length + 9));
+            right[random.nextInt(right.length)] ^= (byte) (random.nextBoolean() ? 0 : random.nextInt());
+
+            assertThat(Integer.signum(pool.compareBytes(pool.intern(left), pool.intern(right))))
+                    .isEqualTo(Integer.signum(Arrays.compareUnsigned(left, right)));
+            pool.sweep();
         }
     }
 

@@ -2,8 +2,10 @@ package dev.lockstep.state;
 
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.BlockHeap;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -22,18 +24,24 @@ final class BlockBuffer {
     private final long columnMask;
     private final int[] tableColumns;
     private final long[][] columns;
-    private final Queue<RowBlock> blocks = new ArrayDeque<>(1);
+    private @Nullable RowBlock firstBlock;
+
+    /** The later blocks are outside the heap, because a write of every row copies the whole table here. */
+    private final Queue<StoredBlock> laterBlocks = new ArrayDeque<>(1);
+
     private final LongArrayList handles = new LongArrayList(0);
     private int capacity;
     private int rowCount;
     private long handleBytes;
 
     /** The working memory that the buffers of one checkpoint share. */
-    record Encoder(ValuePool pool, ColumnCodec codec, ByteWriter writer) {
-        Encoder(ValuePool pool) {
-            this(pool, new ColumnCodec(), new ByteWriter());
+    record Encoder(ValuePool pool, BlockHeap heap, ColumnCodec codec, ByteWriter writer) {
+        Encoder(ValuePool pool, BlockHeap heap) {
+            this(pool, heap, new ColumnCodec(), new ByteWriter());
         }
     }
+
+    private record StoredBlock(int rowCount, long address, int sizeBytes) {}
 
     BlockBuffer(Encoder encoder, TableLayout layout, RowBlock.Kind kind, long columnMask) {
         this.encoder = encoder;
@@ -45,7 +53,7 @@ final class BlockBuffer {
     }
 
     boolean hasBlock() {
-        return !blocks.isEmpty();
+        return firstBlock != null || !laterBlocks.isEmpty();
     }
 
     /** Copies the rows at the first {@code count} addresses. */
@@ -70,23 +78,42 @@ final class BlockBuffer {
         finishRows(1);
     }
 
-    /** Queues rows that are encoded already. */
+    /** Queues rows of this buffer's kind that are encoded already. */
     void addBlock(RowBlock block) {
-        blocks.add(block);
+        if (hasBlock()) {
+            byte[] bytes = block.bytes();
+            laterBlocks.add(
+                    new StoredBlock(block.rowCount(), encoder.heap().storeBytes(bytes, 0, bytes.length), bytes.length));
+        } else {
+            firstBlock = block;
+        }
     }
 
     /** Returns the next block, which is a short one if no full one is left, or null if there are no rows. */
     @Nullable
     RowBlock takeBlock() {
-        if (blocks.isEmpty() && rowCount > 0) {
+        if (!hasBlock() && rowCount > 0) {
             encodeRows();
         }
-        return blocks.poll();
+        RowBlock block = firstBlock;
+        firstBlock = null;
+        if (block == null && !laterBlocks.isEmpty()) {
+            StoredBlock stored = laterBlocks.remove();
+            block = new RowBlock(
+                    kind,
+                    columnMask,
+                    stored.rowCount(),
+                    encoder.heap().readBytes(stored.address(), stored.sizeBytes()));
+            encoder.heap().free(stored.address(), stored.sizeBytes());
+        }
+        return block;
     }
 
     void discard() {
         clearRows();
-        blocks.clear();
+        firstBlock = null;
+        laterBlocks.forEach(stored -> encoder.heap().free(stored.address(), stored.sizeBytes()));
+        laterBlocks.clear();
         Arrays.fill(columns, new long[0]);
         capacity = 0;
     }
@@ -116,11 +143,16 @@ final class BlockBuffer {
 
     private void encodeRows() {
         ByteWriter writer = encoder.writer();
-        writer.clear();
-        for (long[] words : columns) {
-            encoder.codec().encode(words, 0, rowCount, pool, writer);
+        for (int from = 0, to; from < rowCount; from = to) {
+            to = handleBytes <= 2 * MAX_BLOCK_HANDLE_BYTES
+                    ? rowCount
+                    : Handles.findSizeLimit(columns, from, rowCount, MAX_BLOCK_HANDLE_BYTES, pool);
+            writer.clear();
+            for (long[] words : columns) {
+                encoder.codec().encode(words, from, to - from, pool, writer);
+            }
+            addBlock(new RowBlock(kind, columnMask, to - from, writer.toByteArray()));
         }
-        blocks.add(new RowBlock(kind, columnMask, rowCount, writer.toByteArray()));
         clearRows();
     }
 

@@ -314,7 +314,7 @@ public final class DeltaTable {
     }
 
     void freeMemory() {
-        packed.free();
+
         foundRows.free();
         pages.free();
     }

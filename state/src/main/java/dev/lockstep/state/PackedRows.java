@@ -3,25 +3,23 @@ package dev.lockstep.state;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.state.index.KeyIndex;
-import dev.lockstep.state.index.ProbeBuffers;
-import dev.lockstep.state.index.RowStorage;
-import dev.lockstep.state.memory.Memory;
+import dev.lockstep.core.Words;
+import dev.lockstep.state.memory.BlockHeap;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
  * The old rows of a large {@link DeltaTable}'s buckets, in blocks that are encoded by column as in a checkpoint. That takes
- * about a fifth of the memory, which is also what a restore has to fault in. A block keeps the references to its rows'
+ * about a fifth of the memory, which is also what a restore has to fault in. The blocks are immutable and cold, so they are the first to spill. A block keeps the references to its rows'
  * handles, so decoding it yields the same words.
  */
 final class PackedRows {
     private static final int MAX_BLOCK_ROWS = 1024;
-    private static final int CELL_BYTES = 512;
+    private static final int MAX_BLOCK_HANDLE_BYTES = 1 << 19;
 
-    private final RowStorage cells;
-    private final ProbeBuffers buffers;
+    private final BlockHeap heap;
     private final ValuePool pool;
     private final int width;
     private final ColumnCodec codec = new ColumnCodec();
@@ -29,14 +27,13 @@ final class PackedRows {
     private long[] column = new long[0];
     private long[] blockWords = new long[0];
     private int rowCount;
+    private long sizeBytes;
 
-    /** Encoded rows, whose bytes are spread over {@code cells}. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Block(int rowCount, int firstColumnBytes, int sizeBytes, int[] cells) {}
+    /** Encoded rows. */
+    record Block(int rowCount, int firstColumnBytes, int sizeBytes, long address) {}
 
     PackedRows(StateStore store, int width) {
-        this.cells = new RowStorage(store.getAllocator(), CELL_BYTES / Long.BYTES);
-        this.buffers = store.getProbeBuffers();
+        this.heap = store.getChunkHeap();
         this.pool = store.getPool();
         this.width = width;
     }
@@ -46,14 +43,15 @@ final class PackedRows {
     }
 
     long getSizeBytes() {
-        return cells.getSizeBytes();
+        return sizeBytes;
     }
 
     /** Adds the first {@code count} rows of {@code words} to a bucket's blocks. */
     void putRows(Bucket bucket, long[] words, int count) {
         int blockCount = Math.ceilDiv(count, MAX_BLOCK_ROWS);
-        for (int index = 0; index < blockCount; index++) {
-            bucket.addBlock(encodeBlock(words, count * index / blockCount, count * (index + 1) / blockCount));
+        for (int from = 0, to; from < count; from = to) {
+            to = findBlockEnd(words, from, Math.min(count, from + Math.ceilDiv(count, blockCount)));
+            bucket.addBlock(encodeBlock(words, from, to));
         }
         rowCount = Math.addExact(rowCount, count);
     }
@@ -64,7 +62,8 @@ final class PackedRows {
         for (Block block : bucket.blocks) {
             decodeBlock(block, words, offset);
             offset += block.rowCount() * width;
-            Arrays.stream(block.cells()).forEach(cells::freeRow);
+            heap.free(block.address(), block.sizeBytes());
+            sizeBytes -= block.sizeBytes();
             rowCount -= block.rowCount();
         }
         bucket.clearBlocks();
@@ -72,8 +71,9 @@ final class PackedRows {
 
     /** Adds the rows of a bucket's blocks that start with {@code groupKey} to {@code found}. */
     void findRows(Bucket bucket, long[] groupKey, Consumer<long[]> found) {
-        for (Block block : bucket.blocks) {
-            prefetchCells(block, block.firstColumnBytes());
+        for (int index = 1; index < bucket.blocks.size(); index++) {
+            heap.startRead(
+                    bucket.blocks.get(index).address(), bucket.blocks.get(index).firstColumnBytes());
         }
         for (Block block : bucket.blocks) {
             if (groupKey.length > 0 && !startsAnyRow(block, groupKey[0])) {
@@ -92,13 +92,20 @@ final class PackedRows {
     }
 
     RowBlock copyBlock(Block block) {
-        prefetchCells(block, block.sizeBytes());
-        readBytes(block, block.sizeBytes());
-        return new RowBlock(RowBlock.Kind.ROWS, 0, block.rowCount(), bytes.toByteArray());
+        return new RowBlock(
+                RowBlock.Kind.ROWS, 0, block.rowCount(), heap.readBytes(block.address(), block.sizeBytes()));
     }
 
-    void free() {
-        cells.free();
+    /** Returns {@code toRow}, or the earlier row at which long values have filled a block. */
+    private int findBlockEnd(long[] words, int fromRow, int toRow) {
+        if (Handles.areInline(words, fromRow * width, toRow * width)) {
+            return toRow;
+        }
+        int offset = fromRow * width;
+        for (long handleBytes = 0; offset < toRow * width && handleBytes < MAX_BLOCK_HANDLE_BYTES; offset++) {
+            handleBytes += Words.isHandle(words[offset]) ? pool.getByteCount(words[offset]) : 0;
+        }
+        return Math.ceilDiv(offset, width);
     }
 
     private Block encodeBlock(long[] words, int fromRow, int toRow) {
@@ -113,21 +120,12 @@ final class PackedRows {
             codec.encode(columnWords, 0, count, pool, bytes);
             firstColumnBytes = columnIndex == 0 ? bytes.getSize() : firstColumnBytes;
         }
-        int[] cellIds = new int[Math.ceilDiv(bytes.getSize(), CELL_BYTES)];
-        byte[] array = bytes.reserve(CELL_BYTES);
-        for (int index = 0; index < cellIds.length; index++) {
-            cellIds[index] = cells.allocateUninitializedRow();
-        }
-        Block block = new Block(count, firstColumnBytes, bytes.getSize(), cellIds);
-        prefetchCells(block, block.sizeBytes());
-        for (int index = 0; index < cellIds.length; index++) {
-            Memory.putBytes(cells.getAddress(cellIds[index]), array, index * CELL_BYTES, CELL_BYTES);
-        }
-        return block;
+        sizeBytes += bytes.getSize();
+        return new Block(
+                count, firstColumnBytes, bytes.getSize(), heap.storeBytes(bytes.getArray(), 0, bytes.getSize()));
     }
 
     private void decodeBlock(Block block, long[] words, int firstOffset) {
-        prefetchCells(block, block.sizeBytes());
         ByteReader reader = readBytes(block, block.sizeBytes());
         long[] columnWords = getColumn();
         for (int columnIndex = 0; columnIndex < width; columnIndex++) {
@@ -151,22 +149,12 @@ final class PackedRows {
         return false;
     }
 
-    private void prefetchCells(Block block, int sizeBytes) {
-        int count = Math.ceilDiv(sizeBytes, CELL_BYTES);
-        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
-            cells.prefetchRows(block.cells(), from, Math.min(count, from + KeyIndex.BLOCK_SIZE), buffers);
-        }
-    }
-
-    /** Copies a block's first {@code sizeBytes} to {@link #bytes}. */
-    private ByteReader readBytes(Block block, int sizeBytes) {
+    /** Copies a block's first {@code length} bytes to {@link #bytes}. */
+    private ByteReader readBytes(Block block, int length) {
         bytes.clear();
-        byte[] array = bytes.reserve(sizeBytes + CELL_BYTES);
-        for (int offset = 0; offset < sizeBytes; offset += CELL_BYTES) {
-            Memory.getBytes(cells.getAddress(block.cells()[offset / CELL_BYTES]), array, offset, CELL_BYTES);
-        }
-        bytes.setSize(sizeBytes);
-        return new ByteReader(array, 0, sizeBytes);
+        byte[] array = bytes.reserve(length + Long.BYTES);
+        heap.readBytes(block.address(), array, 0, length);
+        return new ByteReader(array, 0, length);
     }
 
     private long[] getColumn() {

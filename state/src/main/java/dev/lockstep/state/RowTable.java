@@ -367,7 +367,7 @@ public final class RowTable {
         return undoLog;
     }
 
-    void setUndoLog(UndoLog newUndoLog) {
+    void setUndoLog(@Nullable UndoLog newUndoLog) {
         undoLog = newUndoLog;
     }
 

@@ -6,7 +6,11 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.BlockHeap;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.memory.MemoryUse;
+import dev.lockstep.state.memory.NativePoolMemory;
+import dev.lockstep.state.memory.Residency;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +38,10 @@ public final class StateStore implements AutoCloseable {
     private final ValuePool pool;
     private final Allocator allocator;
     private final Cleaner.Cleanable cleanable;
+    private final boolean ownsPool;
+    private final BlockHeap undoHeap;
+    private final BlockHeap chunkHeap;
+    private final BlockHeap bufferHeap;
     private final ProbeBuffers probeBuffers = new ProbeBuffers();
     private final Map<String, RowTable> tables = new LinkedHashMap<>();
     private final Map<String, DeltaTable> deltaTables = new LinkedHashMap<>();
@@ -65,12 +73,27 @@ public final class StateStore implements AutoCloseable {
     /** Frees a dropped table or log, once the horizon has passed {@code timestamp}, by slices until one returns true. */
     private record DeferredFree(long timestamp, BooleanSupplier slice) {}
 
-    /** Creates an empty store. Its memory is freed by {@link #close}, or else when it becomes unreachable. */
-    public StateStore(ValuePool pool, MemoryBudget budget) {
-        this.pool = pool;
+    /** Creates an empty store with a pool under the budget. Its memory is freed by {@link #close}, or else when it becomes unreachable. */
+    public StateStore(MemoryBudget budget) {
+        this(null, budget);
+    }
+
+    /** Creates an empty store whose values are in {@code sharedPool}, if that is given. */
+    public StateStore(@Nullable ValuePool sharedPool, MemoryBudget budget) {
         this.allocator = new Allocator(budget);
-        // Every table refers to the probe buffers, so they are reachable for as long as any of the memory is.
-        this.cleanable = CLEANER.register(probeBuffers, allocator::close);
+        this.ownsPool = sharedPool == null;
+        this.pool = sharedPool == null ? new ValuePool(new NativePoolMemory(allocator)) : sharedPool;
+        this.undoHeap = new BlockHeap(allocator, MemoryUse.UNDO_LOGS, Residency.WARM);
+        this.chunkHeap = new BlockHeap(allocator, MemoryUse.CHUNKS, Residency.COLD);
+        this.bufferHeap = new BlockHeap(allocator, MemoryUse.BUFFERS, Residency.COLD);
+        // Every table refers to the pool and the probe buffers, so they are reachable for as long as any of the memory
+        // is.
+        this.cleanable = CLEANER.register(ownsPool ? pool : probeBuffers, allocator::close);
+    }
+
+    /** Returns the memory for bytes that are written once and read soon, and may be too many for the Java heap. */
+    public BlockHeap getBufferHeap() {
+        return bufferHeap;
     }
 
     public ValuePool getPool() {
@@ -139,7 +162,7 @@ public final class StateStore implements AutoCloseable {
                 table.getLayout(),
                 layout);
         if (layout.isVersioned() && table.getUndoLog() == null) {
-            table.setUndoLog(new UndoLog(allocator, pool, layout.getWidth()));
+            table.setUndoLog(new UndoLog(undoHeap, pool, layout.getWidth()));
             versionedTables.add(table);
             beginUndoStep(table);
         }
@@ -237,7 +260,7 @@ public final class StateStore implements AutoCloseable {
 
     /** Sets a mark, and returns the changes since the confirmed checkpoint, or all rows of the tables that need it. */
     public StateCapture beginCapture(Predicate<TableSummary> needsFullCapture) {
-        BlockBuffer.Encoder encoder = new BlockBuffer.Encoder(pool);
+        BlockBuffer.Encoder encoder = new BlockBuffer.Encoder(pool, bufferHeap);
         List<RowCapture> tableCaptures = new ArrayList<>();
         for (RowTable table : tables.values()) {
             // Local rows are merged by addition when they are restored, which an increment cannot express.
@@ -256,9 +279,10 @@ public final class StateStore implements AutoCloseable {
         return new StateCapture(timestamp, tableCaptures, logCaptures, pin(timestamp));
     }
 
-    /** Frees all native memory. The store's tables and logs must not be used afterward. */
+    /** Frees all native memory without reading it, as it may be corrupt. The store's tables and logs must not be used afterward. */
     @Override
     public void close() {
+        versionedTables.forEach(table -> table.setUndoLog(null));
         tables.values().forEach(RowTable::freeMemory);
         tables.clear();
         deltaTables.values().forEach(DeltaTable::freeMemory);
@@ -267,7 +291,14 @@ public final class StateStore implements AutoCloseable {
         logs.values().forEach(ChunkLog::free);
         logs.clear();
         deferredFrees.clear();
+        if (ownsPool) {
+            pool.detachMemory();
+        }
         cleanable.clean();
+    }
+
+    BlockHeap getChunkHeap() {
+        return chunkHeap;
     }
 
     Allocator getAllocator() {

@@ -2,11 +2,10 @@ package dev.lockstep.state;
 
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.BlockHeap;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,7 +22,7 @@ import java.util.List;
  * </pre>
  *
  * Rows at or above a step's row limit were appended by it and have no entries, so a bulk load logs nothing. Every block
- * starts with a STEP entry and retains the handles that its entries refer to.
+ * starts with a STEP entry and retains the handles that its entries refer to, which it lists from its end downward.
  */
 final class UndoLog {
     static final int MAX_WIDTH = 2040;
@@ -36,8 +35,9 @@ final class UndoLog {
     private static final int DIFFERENCE_BITS = 22;
     private static final long OVERFLOW = -(1L << (DIFFERENCE_BITS - 1));
     private static final int MIN_BLOCK_BYTES = 256;
+    private static final int MAX_BLOCK_BYTES = 64 << 10;
 
-    private final Allocator allocator;
+    private final BlockHeap heap;
     private final ValuePool pool;
     private final int width;
     private final List<Block> blocks = new ArrayList<>();
@@ -46,20 +46,22 @@ final class UndoLog {
     private int stepRowLimit;
     private long writeAddress;
 
-    /** The end of the last block, or 0 until the current step has its STEP entry. */
+    /** The end of the last block's free space, or 0 until the current step has its STEP entry. */
     private long writeLimit;
 
     private static final class Block {
         final long address;
         final int sizeBytes;
-        final LongArrayList handles = new LongArrayList(0);
+
         final IntArrayList stepOffsets = new IntArrayList(0);
         long endAddress;
+        long handlesAddress;
         long lastTimestamp;
 
         Block(long address, int sizeBytes) {
             this.address = address;
             this.sizeBytes = sizeBytes;
+            this.handlesAddress = address + sizeBytes;
         }
 
         /** Returns the first STEP entry after {@code timestamp}, which must be below {@link #lastTimestamp}. */
@@ -77,8 +79,8 @@ final class UndoLog {
         void visit(long entryAddress);
     }
 
-    UndoLog(Allocator allocator, ValuePool pool, int width) {
-        this.allocator = allocator;
+    UndoLog(BlockHeap heap, ValuePool pool, int width) {
+        this.heap = heap;
         this.pool = pool;
         this.width = width;
     }
@@ -97,7 +99,7 @@ final class UndoLog {
         if (row >= stepRowLimit) {
             return;
         }
-        reserve(2);
+        reserve(3);
         long difference = oldWord - newWord;
         if (difference > OVERFLOW && difference < -OVERFLOW) {
             append(toHeader(row, column, difference));
@@ -138,7 +140,7 @@ final class UndoLog {
         if (row >= stepRowLimit) {
             return;
         }
-        reserve(1 + width);
+        reserve(1 + 2 * width);
         lastRemovalTimestamp = stepTimestamp;
         append(toHeader(row, REMOVED, 0));
         for (int column = 0; column < width; column++) {
@@ -280,7 +282,9 @@ final class UndoLog {
     private void retain(long word) {
         if (Words.isHandle(word)) {
             pool.retain(word);
-            blocks.getLast().handles.add(word);
+            writeLimit -= Long.BYTES;
+            blocks.getLast().handlesAddress = writeLimit;
+            Memory.putLong(writeLimit, word);
         }
     }
 
@@ -293,29 +297,27 @@ final class UndoLog {
     private void appendStepEntry(int requiredBytes) {
         if (blocks.isEmpty()) {
             addBlock(Math.max(MIN_BLOCK_BYTES, requiredBytes));
-        } else if (writeAddress + requiredBytes > blocks.getLast().address + blocks.getLast().sizeBytes) {
+        } else if (writeAddress + requiredBytes > blocks.getLast().handlesAddress) {
             blocks.getLast().endAddress = writeAddress;
-            addBlock(Math.clamp(2L * blocks.getLast().sizeBytes, requiredBytes, Allocator.BLOCK_BYTES));
+            addBlock(Math.clamp(2L * blocks.getLast().sizeBytes, requiredBytes, MAX_BLOCK_BYTES));
         }
         Block block = blocks.getLast();
         block.lastTimestamp = stepTimestamp;
         block.stepOffsets.add((int) (writeAddress - block.address));
-        writeLimit = block.address + block.sizeBytes;
+        writeLimit = block.handlesAddress;
         append(toHeader(stepRowLimit, STEP, 0));
         append(stepTimestamp);
     }
 
     private void addBlock(int sizeBytes) {
-        writeAddress = sizeBytes == Allocator.BLOCK_BYTES ? allocator.allocateBlock() : allocator.allocate(sizeBytes);
+        writeAddress = heap.allocate(sizeBytes);
         blocks.add(new Block(writeAddress, sizeBytes));
     }
 
     private void freeBlock(Block block) {
-        block.handles.forEach((long handle) -> pool.release(handle));
-        if (block.sizeBytes == Allocator.BLOCK_BYTES) {
-            allocator.freeBlock(block.address);
-        } else {
-            allocator.free(block.address);
+        for (long address = block.handlesAddress; address < block.address + block.sizeBytes; address += Long.BYTES) {
+            pool.release(Memory.getLong(address));
         }
+        heap.free(block.address, block.sizeBytes);
     }
 }

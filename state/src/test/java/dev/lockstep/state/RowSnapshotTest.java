@@ -7,6 +7,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.memory.MemoryUse;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -117,13 +118,13 @@ class RowSnapshotTest {
             for (int count = 0; count < 12_000_000; count++) {
                 counter.set(row, 0, count);
             }
-            long peakBytes = budget.getUndoBytes();
+            long peakBytes = budget.getUsedBytes(MemoryUse.UNDO_LOGS);
 
             busyStore.beginStep(2 * StateStore.HISTORY_MILLIS);
 
-            assertThat(budget.getUndoBytes()).isLessThan(peakBytes / 2);
+            assertThat(budget.getUsedBytes(MemoryUse.UNDO_LOGS)).isLessThan(peakBytes / 2);
         }
-        assertThat(budget.getUndoBytes()).isZero();
+        assertThat(budget.getUsedBytes(MemoryUse.UNDO_LOGS)).isZero();
     }
 
     @Test

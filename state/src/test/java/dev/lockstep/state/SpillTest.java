@@ -2,8 +2,10 @@ package dev.lockstep.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.memory.MemoryUse;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -125,6 +127,43 @@ class SpillTest {
             assertThat(budget.getSpilledBytes()).isZero();
             assertThat(Arrays.mismatch(readByGroups(table, keyCount), expected)).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void spillsTextAndReclaimsItAfterUpdatesAndADrop(@TempDir Path directory) {
+        long limitBytes = 16 << 20;
+        try (MemoryBudget budget = MemoryBudget.create(limitBytes, directory);
+                StateStore store = new StateStore(budget)) {
+            RowTable table = store.openTable("t", TableLayout.of(1, 1).withVersioning(true));
+            for (int step = 1; step <= 4; step++) {
+                store.beginStep(step * 2 * StateStore.HISTORY_MILLIS);
+                store.getPool().sweep();
+                for (int key = 0; key < 40_000; key++) {
+                    int row = table.findOrInsert(new long[] {TextWords.fromString("document " + key, store.getPool())});
+                    assertThat(TextWords.toString(table.get(row, 1), store.getPool()))
+                            .isEqualTo(step == 1 ? "" : createText(key, step - 1));
+                    table.set(row, 1, TextWords.fromString(createText(key, step), store.getPool()));
+                }
+            }
+            store.rebalanceMemory();
+            assertThat(budget.getResidentBytes()).isLessThanOrEqualTo(limitBytes);
+            assertThat(budget.getUsedBytes(MemoryUse.VALUES))
+                    .as("two versions of 40 MB")
+                    .isBetween(80_000_000L, 110_000_000L);
+
+            store.dropTable("t");
+            for (int step = 5; step <= 6; step++) {
+                store.beginStep(step * 2 * StateStore.HISTORY_MILLIS);
+                store.getPool().sweep();
+            }
+
+            assertThat(store.getPool().getValueCount()).isZero();
+            assertThat(budget.getUsedBytes(MemoryUse.VALUES)).isLessThan(8 << 20);
+        }
+    }
+
+    private static String createText(int key, int version) {
+        return (key + "/" + version).repeat(1 + key % 300);
     }
 
     /** Adds 1 to the last column of each key's row. */

@@ -4,6 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.memory.MemoryUse;
+import dev.lockstep.state.memory.RangeAllocator;
+import dev.lockstep.state.memory.RegionSet;
+import dev.lockstep.state.memory.Residency;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -29,7 +33,9 @@ public final class ChunkLog {
     private static final long HEADER_BYTES = 4 * Long.BYTES;
 
     private final String name;
-    private final ChunkHeap heap;
+    private final RegionSet regions;
+    private final RangeAllocator ranges;
+    private final long[] wordBuffer = new long[1];
 
     /** The newest version of each chunk from {@link #firstSequence} on, or 0 if it has always been empty. */
     private final LongArrayList addresses = new LongArrayList();
@@ -45,6 +51,7 @@ public final class ChunkLog {
     private long firstSequence;
     private int emptyPrefixLength;
     private long rowCount;
+    private long sizeBytes;
     private long stepTimestamp;
     private boolean isMarked;
 
@@ -53,7 +60,8 @@ public final class ChunkLog {
     public ChunkLog(Allocator allocator, String name, long timestamp) {
         this.stepTimestamp = timestamp;
         this.name = name;
-        this.heap = new ChunkHeap(allocator);
+        this.regions = allocator.createRegionSet(Residency.COLD);
+        this.ranges = new RangeAllocator(allocator, regions, MemoryUse.CHUNKS, Long.BYTES);
     }
 
     public String getName() {
@@ -87,7 +95,7 @@ public final class ChunkLog {
     }
 
     public long getSizeBytes() {
-        return heap.getSizeBytes();
+        return sizeBytes;
     }
 
     /** Appends a chunk and returns its sequence number. */
@@ -114,7 +122,7 @@ public final class ChunkLog {
     /** Stores a missing chunk, which is then readable at all timestamps once it is no longer listed as missing. */
     public void restoreChunk(long sequence, Chunk chunk) {
         long address = storeVersion(chunk, 0);
-        Memory.putWord(address, TIMESTAMP_WORD, 0);
+        writeHeaderWord(address, TIMESTAMP_WORD, 0);
         addresses.set((int) (sequence - firstSequence), address);
     }
 
@@ -138,21 +146,21 @@ public final class ChunkLog {
     public Chunk read(long sequence, long timestamp) {
         checkState(!missingChunks.contains(sequence), "sequence=%s of log=%s is not loaded", sequence, name);
         long address = getAddress(sequence);
-        while (address != 0 && Memory.getWord(address, TIMESTAMP_WORD) > timestamp) {
-            address = Memory.getWord(address, PREVIOUS_WORD);
+        while (address != 0 && readHeaderWord(address, TIMESTAMP_WORD) > timestamp) {
+            address = readHeaderWord(address, PREVIOUS_WORD);
         }
         if (address == 0) {
             return Chunk.EMPTY;
         }
-        heap.startRead(address, HEADER_BYTES + getByteCount(address));
+        regions.startRead(address, HEADER_BYTES + getByteCount(address));
         byte[] bytes = Memory.getBytes(address + HEADER_BYTES, getByteCount(address));
-        return new Chunk(readRowCount(address), Memory.getWord(address, SORT_KEY_WORD), bytes);
+        return new Chunk(readRowCount(address), readHeaderWord(address, SORT_KEY_WORD), bytes);
     }
 
     /** Returns the sort key of the chunk's newest version. */
     public long getSortKey(long sequence) {
         long address = getAddress(sequence);
-        return address == 0 ? Chunk.EMPTY.sortKey() : Memory.getWord(address, SORT_KEY_WORD);
+        return address == 0 ? Chunk.EMPTY.sortKey() : readHeaderWord(address, SORT_KEY_WORD);
     }
 
     /** Sets a checkpoint mark, and returns the sequence numbers that were replaced since the confirmed one. */
@@ -175,8 +183,8 @@ public final class ChunkLog {
         while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
             Replacement replacement = replacements.remove();
             long address = replacement.newAddress();
-            freeVersion(Memory.getWord(address, PREVIOUS_WORD));
-            Memory.putWord(address, PREVIOUS_WORD, 0);
+            freeVersion(readHeaderWord(address, PREVIOUS_WORD));
+            writeHeaderWord(address, PREVIOUS_WORD, 0);
             if (readRowCount(address) == 0) {
                 freeVersion(address);
                 addresses.set((int) (replacement.sequence() - firstSequence), 0);
@@ -195,7 +203,7 @@ public final class ChunkLog {
 
     public void free() {
         addresses.clear();
-        heap.freeAll();
+        ranges.freeAll();
     }
 
     private long getAddress(long sequence) {
@@ -204,24 +212,38 @@ public final class ChunkLog {
 
     private long storeVersion(Chunk chunk, long previousAddress) {
         byte[] bytes = chunk.bytes();
-        long address = heap.allocate(HEADER_BYTES + bytes.length);
-        Memory.putWord(address, TIMESTAMP_WORD, stepTimestamp);
-        Memory.putWord(address, PREVIOUS_WORD, previousAddress);
-        Memory.putWord(address, SORT_KEY_WORD, chunk.sortKey());
-        Memory.putWord(address, COUNTS_WORD, (long) chunk.rowCount() << Integer.SIZE | bytes.length);
+        long address = ranges.allocate(HEADER_BYTES + bytes.length);
+        sizeBytes += HEADER_BYTES + bytes.length;
+        long[] header = {
+            stepTimestamp, previousAddress, chunk.sortKey(), (long) chunk.rowCount() << Integer.SIZE | bytes.length
+        };
+        Memory.putWords(address, header, 0, header.length);
         Memory.putBytes(address + HEADER_BYTES, bytes);
         return address;
     }
 
     private void freeVersion(long address) {
-        heap.free(address, HEADER_BYTES + getByteCount(address));
+        long versionBytes = HEADER_BYTES + getByteCount(address);
+        sizeBytes -= versionBytes;
+        ranges.free(address, versionBytes);
     }
 
-    private static int readRowCount(long address) {
-        return (int) (Memory.getWord(address, COUNTS_WORD) >>> Integer.SIZE);
+    /** Reads a word by copying it, as cold memory requires. */
+    private long readHeaderWord(long address, int index) {
+        Memory.getWords(address + (long) index * Long.BYTES, wordBuffer, 0, 1);
+        return wordBuffer[0];
     }
 
-    private static int getByteCount(long address) {
-        return (int) Memory.getWord(address, COUNTS_WORD);
+    private void writeHeaderWord(long address, int index, long value) {
+        wordBuffer[0] = value;
+        Memory.putWords(address + (long) index * Long.BYTES, wordBuffer, 0, 1);
+    }
+
+    private int readRowCount(long address) {
+        return (int) (readHeaderWord(address, COUNTS_WORD) >>> Integer.SIZE);
+    }
+
+    private int getByteCount(long address) {
+        return (int) readHeaderWord(address, COUNTS_WORD);
     }
 }

@@ -18,7 +18,7 @@ public final class ProbeBuffers {
     public final Handles handles = new Handles();
 
     final long[] columnHashes = new long[KeyIndex.BLOCK_SIZE];
-    final long[] fileOffsets = new long[KeyIndex.BLOCK_SIZE];
+
     final int[] selection = new int[KeyIndex.BLOCK_SIZE];
 
     private long[] bucketWords = new long[0];

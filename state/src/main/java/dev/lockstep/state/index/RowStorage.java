@@ -145,7 +145,7 @@ public final class RowStorage {
         }
         RowCache rowCache = cache;
         int count = selectMissingRows(rows, from, to, buffers);
-        regionSet.fetchRanges(buffers.addresses, buffers.fileOffsets, count, rowBytes);
+        regionSet.fetchRanges(buffers.addresses, count, rowBytes);
         for (int index = 0; index < count; index++) {
             rowCache.admitRow(buffers.selection[index], buffers.addresses[index]);
         }
@@ -193,7 +193,7 @@ public final class RowStorage {
         return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
     }
 
-    /** Lists the ids, addresses and file offsets of the spilled rows that are not cached in the buffers, and counts them. */
+    /** Lists the ids and addresses of the spilled rows that are not cached in the buffers, and counts them. */
     private int selectMissingRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         int count = 0;
         for (int index = from; index < to; index++) {
@@ -202,7 +202,7 @@ public final class RowStorage {
             Region region = regions.get(row >>> REGION_SHIFT);
             if (region.isSpilled(address) && getAddress(row) == address) {
                 buffers.selection[count] = row;
-                buffers.fileOffsets[count] = region.findFileOffset(address, rowBytes);
+
                 buffers.addresses[count++] = address;
             }
         }

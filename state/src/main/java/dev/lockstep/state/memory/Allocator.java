@@ -1,9 +1,7 @@
 package dev.lockstep.state.memory;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
 /**
  * Owns one shard's native memory, so that {@link #close} frees all of it. An allocation of exactly one huge page is
@@ -12,16 +10,10 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 public final class Allocator implements AutoCloseable {
     public static final long HUGE_PAGE_BYTES = Libc.HUGE_PAGE_BYTES;
 
-    /** The size of the recycled blocks that undo logs are made of. */
-    public static final int BLOCK_BYTES = 64 << 10;
-
-    private static final int MAX_SPARE_BLOCK_COUNT = 512;
-
     private final MemoryBudget budget;
     private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
     private final PagePlacement placement;
-    private final LongLinkedOpenHashSet freeBlocks = new LongLinkedOpenHashSet();
-    private final Long2IntOpenHashMap usedBlockCountByPage = new Long2IntOpenHashMap();
+    private final long[] bytesByUse = new long[MemoryUse.values().length];
 
     private long cacheBytes;
 
@@ -32,8 +24,13 @@ public final class Allocator implements AutoCloseable {
 
     /** Returns zeroed memory that does not spill. */
     public long allocate(long sizeBytes) {
-        long address = isMapped(sizeBytes) ? HugePagePool.takePage() : Libc.allocateZeroed(sizeBytes);
+        return allocate(sizeBytes, Prefetcher.CACHE_LINE_BYTES);
+    }
+
+    long allocate(long sizeBytes, long alignment) {
+        long address = isMapped(sizeBytes) ? HugePagePool.takePage() : Libc.allocateZeroed(sizeBytes, alignment);
         sizeByAddress.put(address, sizeBytes);
+        AddressChecker.setSize(address, sizeBytes);
         budget.addResidentBytes(sizeBytes);
         return address;
     }
@@ -46,33 +43,9 @@ public final class Allocator implements AutoCloseable {
         release(address, sizeBytes);
     }
 
-    /** Returns {@link #BLOCK_BYTES} of uninitialized memory. */
-    public long allocateBlock() {
-        if (freeBlocks.isEmpty()) {
-            placement.makeRoom();
-            long page = allocate(HUGE_PAGE_BYTES);
-            budget.addUndoBytes(HUGE_PAGE_BYTES);
-            for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += BLOCK_BYTES) {
-                freeBlocks.add(page + offset);
-            }
-        }
-        long address = freeBlocks.removeFirstLong();
-        usedBlockCountByPage.addTo(address & -HUGE_PAGE_BYTES, 1);
-        return address;
-    }
-
-    /** Frees a block, and its page too once that is unused, so that a burst of changes does not keep its memory. */
-    public void freeBlock(long address) {
-        long page = address & -HUGE_PAGE_BYTES;
-        freeBlocks.add(address);
-        if (usedBlockCountByPage.addTo(page, -1) == 1 && freeBlocks.size() > MAX_SPARE_BLOCK_COUNT) {
-            for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += BLOCK_BYTES) {
-                freeBlocks.remove(page + offset);
-            }
-            usedBlockCountByPage.remove(page);
-            budget.addUndoBytes(-HUGE_PAGE_BYTES);
-            free(page);
-        }
+    void addUsedBytes(MemoryUse use, long deltaBytes) {
+        bytesByUse[use.ordinal()] += deltaBytes;
+        budget.addUsedBytes(use, deltaBytes);
     }
 
     public RegionSet createRegionSet(Residency residency) {
@@ -91,7 +64,7 @@ public final class Allocator implements AutoCloseable {
 
     /** Returns memory for cached rows. */
     public long allocateCacheBlock(long sizeBytes) {
-        placement.makeRoom();
+        placement.spillIfExhausted();
         addCacheBytes(sizeBytes);
         return allocate(sizeBytes);
     }
@@ -120,9 +93,9 @@ public final class Allocator implements AutoCloseable {
         sizeByAddress.clear();
         placement.freeAll();
         addCacheBytes(-cacheBytes);
-        freeBlocks.clear();
-        budget.addUndoBytes(-usedBlockCountByPage.size() * HUGE_PAGE_BYTES);
-        usedBlockCountByPage.clear();
+        for (MemoryUse use : MemoryUse.values()) {
+            addUsedBytes(use, -bytesByUse[use.ordinal()]);
+        }
     }
 
     private void addCacheBytes(long deltaBytes) {
@@ -132,6 +105,7 @@ public final class Allocator implements AutoCloseable {
 
     private void release(long address, long sizeBytes) {
         if (isMapped(sizeBytes)) {
+            AddressChecker.setSize(address, 0);
             AddressSpace.freeRange(address, sizeBytes, false);
         } else {
             Libc.free(address);

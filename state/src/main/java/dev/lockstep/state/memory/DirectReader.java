@@ -1,11 +1,12 @@
 package dev.lockstep.state.memory;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads many short ranges of the spill file at once, past the page cache, with Linux's asynchronous I/O. Filling and
  * reclaiming page cache for rows that are read once takes several times as long; see journal/state-beyond-memory.md. The
- * kernel writes a range's dirty pages first, so a read sees what was stored through the mapping.
+ * kernel writes a range's dirty pages first, so a read sees what was written through the page cache.
  */
 final class DirectReader implements AutoCloseable {
     static final boolean IS_SUPPORTED = Libc.IS_LINUX && "amd64".equals(System.getProperty("os.arch"));
@@ -57,23 +58,32 @@ final class DirectReader implements AutoCloseable {
     }
 
     /**
-     * Reads {@code sizeBytes} at each of the first {@code count} file offsets that is not negative, and replaces its element
-     * of {@code addresses} by that of a copy, which is valid until the next call. A failed read leaves its element as it is.
+     * Loads the pages of {@code sizeBytes} at each of the first {@code count} addresses into frames, as far as they are only in
+     * the file. After a failed read, the access reads its page again.
      */
-    void readRanges(long[] fileOffsets, long[] addresses, int count, long sizeBytes) {
+    void readRanges(long[] addresses, int count, long sizeBytes) {
         int requestCount = 0;
         for (int index = 0; index < Math.min(count, MAX_REQUEST_COUNT); index++) {
-            if (fileOffsets[index] >= 0) {
-                Memory.putWord(requestPointers, requestCount++, prepareRequest(index, fileOffsets[index], sizeBytes));
+            long address = addresses[index];
+            SpillExtent extent = PageTable.findExtent(address);
+            if (extent != null && extent.needsRead(SpillExtent.getPageIndex(address))) {
+                long bytesInExtent = Math.min(sizeBytes, Libc.HUGE_PAGE_BYTES - address % Libc.HUGE_PAGE_BYTES);
+                Memory.putWord(
+                        requestPointers,
+                        requestCount++,
+                        prepareRequest(index, extent.getFileOffset(address), bytesInExtent));
             }
         }
         int submittedCount = (int) Libc.callKernel(SYS_IO_SUBMIT, context, requestCount, requestPointers, 0);
         awaitEvents(submittedCount);
         for (int event = 0; event < submittedCount; event++) {
             int index = (int) Memory.getWord(events, event * EVENT_WORD_COUNT + EVENT_INDEX_WORD);
-            long bufferOffset = fileOffsets[index] % Libc.PAGE_BYTES;
-            if (Memory.getWord(events, event * EVENT_WORD_COUNT + EVENT_RESULT_WORD) >= bufferOffset + sizeBytes) {
-                addresses[index] = buffers + index * BUFFER_BYTES + bufferOffset;
+            long readBytes = Memory.getWord(events, event * EVENT_WORD_COUNT + EVENT_RESULT_WORD);
+            SpillExtent extent = Objects.requireNonNull(PageTable.findExtent(addresses[index]));
+            for (int page = 0; page < readBytes / Libc.PAGE_BYTES; page++) {
+                extent.offerPage(
+                        SpillExtent.getPageIndex(addresses[index]) + page,
+                        buffers + index * BUFFER_BYTES + (long) page * Libc.PAGE_BYTES);
             }
         }
     }

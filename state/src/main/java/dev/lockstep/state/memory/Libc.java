@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /** The C library's memory calls, which Java has no equivalent of: lazy mappings, huge pages and read-ahead. */
 final class Libc {
@@ -71,8 +72,8 @@ final class Libc {
 
         static boolean tryStartReads(long[] ranges, int rangeCount) {
             try (Arena arena = Arena.ofConfined()) {
-                long vectors = arena.allocate(JAVA_LONG, 2L * rangeCount).address();
-                Memory.putWords(vectors, ranges, 0, 2 * rangeCount);
+                long vectors = arena.allocateFrom(JAVA_LONG, Arrays.copyOf(ranges, 2 * rangeCount))
+                        .address();
                 return callKernel(SYS_PROCESS_MADVISE, PROCESS_DESCRIPTOR, vectors, rangeCount, MADV_WILLNEED) >= 0;
             }
         }
@@ -83,24 +84,29 @@ final class Libc {
         return call(() -> (long) Kernel.SYSCALL.invokeExact(number, first, second, third, fourth, 0L));
     }
 
-    private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 
     /** Allocates zeroed memory from the C heap, at the start of a cache line. */
     static long allocateZeroed(long sizeBytes) {
-        long alignment = Prefetcher.CACHE_LINE_BYTES;
+        return allocateZeroed(sizeBytes, Prefetcher.CACHE_LINE_BYTES);
+    }
+
+    static long allocateZeroed(long sizeBytes, long alignment) {
         long address =
                 call(() -> (long) ALIGNED_ALLOC.invokeExact(alignment, Math.ceilDiv(sizeBytes, alignment) * alignment));
         if (address == 0) {
             throw new OutOfMemoryError("aligned_alloc failed for sizeBytes=" + sizeBytes);
         }
-        Memory.clear(address, sizeBytes);
+        RawMemory.clear(address, sizeBytes);
+        AddressChecker.setSize(address, sizeBytes);
         return address;
     }
 
     static void free(long address) {
+        AddressChecker.setSize(address, 0);
         call(() -> {
             FREE.invokeExact(address);
             return 0;
@@ -219,7 +225,7 @@ final class Libc {
         });
     }
 
-    private static long call(NativeCall call) {
+    static long call(NativeCall call) {
         try {
             return call.invoke();
         } catch (Throwable cause) {
@@ -227,7 +233,7 @@ final class Libc {
         }
     }
 
-    private interface NativeCall {
+    interface NativeCall {
         long invoke() throws Throwable;
     }
 }

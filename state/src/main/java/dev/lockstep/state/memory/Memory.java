@@ -1,24 +1,33 @@
 package dev.lockstep.state.memory;
 
+import com.google.common.base.Throwables;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.lang.reflect.Field;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MutableCallSite;
 
 /**
- * Unchecked access to native memory by absolute address, which comes from an {@link Allocator} or a {@link Region}.
+ * Access to native memory by absolute address, which comes from an {@link Allocator} or a {@link Region}. An access to a
+ * spilled page is redirected to a verified copy in the {@link FramePool}, and may throw {@link CorruptStateException}.
  *
- * <p>Single words go through {@code sun.misc.Unsafe}, which compiles to one instruction. The bounds check of even a
- * constant {@link MemorySegment} cannot be hoisted for random addresses, and makes lookups 25% to 45% slower; see
- * journal/keyed-state.md.
+ * <p>Single words, which must be aligned, go through {@code sun.misc.Unsafe}, which compiles to one instruction. The bounds
+ * check of even a constant {@link MemorySegment} cannot be hoisted for random addresses, and makes lookups 25% to 45% slower;
+ * see journal/keyed-state.md. For the same reason they consult the {@link PageTable} only once the process has spilled a page
+ * that is not {@link Residency#COLD}. Cold memory must therefore be accessed with the methods that copy arrays.
  */
 public final class Memory {
-    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-    private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
-    private static final MethodHandle GET_LONG = bindUnsafeMethod("getLong", long.class);
-    private static final MethodHandle PUT_LONG = bindUnsafeMethod("putLong", long.class, long.class);
+    private static final MutableCallSite GET_SITE = new MutableCallSite(RawMemory.GET_LONG);
+    private static final MutableCallSite PUT_SITE = new MutableCallSite(RawMemory.PUT_LONG);
+    private static final MethodHandle GET_LONG = GET_SITE.dynamicInvoker();
+    private static final MethodHandle PUT_LONG = PUT_SITE.dynamicInvoker();
+
+    static {
+        if (AddressChecker.IS_ENABLED) {
+            enableWordTranslation();
+        }
+    }
 
     private Memory() {}
 
@@ -26,7 +35,7 @@ public final class Memory {
         try {
             return (long) GET_LONG.invokeExact(address);
         } catch (Throwable cause) {
-            throw createAccessError(cause);
+            throw toAccessError(cause);
         }
     }
 
@@ -34,7 +43,7 @@ public final class Memory {
         try {
             PUT_LONG.invokeExact(address, value);
         } catch (Throwable cause) {
-            throw createAccessError(cause);
+            throw toAccessError(cause);
         }
     }
 
@@ -69,23 +78,50 @@ public final class Memory {
     }
 
     public static void clear(long address, long sizeBytes) {
-        ADDRESS_SPACE.asSlice(address, sizeBytes).fill((byte) 0);
+        for (long offset = 0, length; offset < sizeBytes; offset += length) {
+            length = getContiguousBytes(address + offset, sizeBytes - offset);
+            RawMemory.clear(PageTable.translate(address + offset, true), length);
+        }
     }
 
-    static void addAtomically(long address, long addend) {
-        LONG_HANDLE.getAndAdd(ADDRESS_SPACE, address, addend);
-    }
-
+    /** Copies between ranges that do not overlap. */
     public static void copy(long sourceAddress, long targetAddress, long sizeBytes) {
-        MemorySegment.copy(ADDRESS_SPACE, sourceAddress, ADDRESS_SPACE, targetAddress, sizeBytes);
+        for (long offset = 0, length; offset < sizeBytes; offset += length) {
+            length = getContiguousBytes(
+                    targetAddress + offset, getContiguousBytes(sourceAddress + offset, sizeBytes - offset));
+            RawMemory.copy(
+                    PageTable.translate(sourceAddress + offset, false),
+                    PageTable.translate(targetAddress + offset, true),
+                    length);
+        }
     }
 
     public static void getWords(long address, long[] target, int offset, int wordCount) {
-        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_LONG, address, target, offset, wordCount);
+        for (int index = 0, count; index < wordCount; index += count) {
+            long start = address + (long) index * Long.BYTES;
+            count = (int) (getContiguousBytes(start, (long) (wordCount - index) * Long.BYTES) / Long.BYTES);
+            MemorySegment.copy(
+                    RawMemory.ADDRESS_SPACE,
+                    ValueLayout.JAVA_LONG,
+                    PageTable.translate(start, false),
+                    target,
+                    offset + index,
+                    count);
+        }
     }
 
     public static void putWords(long address, long[] source, int offset, int wordCount) {
-        MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_LONG, address, wordCount);
+        for (int index = 0, count; index < wordCount; index += count) {
+            long start = address + (long) index * Long.BYTES;
+            count = (int) (getContiguousBytes(start, (long) (wordCount - index) * Long.BYTES) / Long.BYTES);
+            MemorySegment.copy(
+                    source,
+                    offset + index,
+                    RawMemory.ADDRESS_SPACE,
+                    ValueLayout.JAVA_LONG,
+                    PageTable.translate(start, true),
+                    count);
+        }
     }
 
     public static void putBytes(long address, byte[] source) {
@@ -93,7 +129,16 @@ public final class Memory {
     }
 
     public static void putBytes(long address, byte[] source, int offset, int length) {
-        MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
+        for (int index = 0, count; index < length; index += count) {
+            count = (int) getContiguousBytes(address + index, length - index);
+            MemorySegment.copy(
+                    source,
+                    offset + index,
+                    RawMemory.ADDRESS_SPACE,
+                    ValueLayout.JAVA_BYTE,
+                    PageTable.translate(address + index, true),
+                    count);
+        }
     }
 
     public static byte[] getBytes(long address, int length) {
@@ -103,24 +148,51 @@ public final class Memory {
     }
 
     public static void getBytes(long address, byte[] target, int offset, int length) {
-        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, target, offset, length);
-    }
-
-    /** Binds by reflection, because the compiler's warning about the class cannot be suppressed. */
-    private static MethodHandle bindUnsafeMethod(String name, Class<?>... parameterTypes) {
-        try {
-            Class<?> type = Class.forName("sun.misc.Unsafe");
-            Field instance = type.getDeclaredField("theUnsafe");
-            instance.setAccessible(true);
-            return MethodHandles.lookup()
-                    .unreflect(type.getMethod(name, parameterTypes))
-                    .bindTo(instance.get(null));
-        } catch (ReflectiveOperationException cause) {
-            throw createAccessError(cause);
+        for (int index = 0, count; index < length; index += count) {
+            count = (int) getContiguousBytes(address + index, length - index);
+            MemorySegment.copy(
+                    RawMemory.ADDRESS_SPACE,
+                    ValueLayout.JAVA_BYTE,
+                    PageTable.translate(address + index, false),
+                    target,
+                    offset + index,
+                    count);
         }
     }
 
-    private static LinkageError createAccessError(Throwable cause) {
+    /** Makes single words consult the page table from now on. The JVM recompiles the code that accesses them. */
+    static synchronized void enableWordTranslation() {
+        if (GET_SITE.getTarget() == RawMemory.GET_LONG) {
+            GET_SITE.setTarget(MethodHandles.filterArguments(RawMemory.GET_LONG, 0, bindTranslation(false)));
+            PUT_SITE.setTarget(MethodHandles.filterArguments(RawMemory.PUT_LONG, 0, bindTranslation(true)));
+            MutableCallSite.syncAll(new MutableCallSite[] {GET_SITE, PUT_SITE});
+        }
+    }
+
+    static long translateWord(boolean isWrite, long address) {
+        AddressChecker.checkAccess(address, Long.BYTES);
+        return PageTable.translate(address, isWrite);
+    }
+
+    private static MethodHandle bindTranslation(boolean isWrite) {
+        try {
+            MethodType type = MethodType.methodType(long.class, boolean.class, long.class);
+            return MethodHandles.insertArguments(
+                    MethodHandles.lookup().findStatic(Memory.class, "translateWord", type), 0, isWrite);
+        } catch (ReflectiveOperationException cause) {
+            throw toAccessError(cause);
+        }
+    }
+
+    /** Returns how many of {@code sizeBytes} from {@code address} on are adjacent after translation. */
+    private static long getContiguousBytes(long address, long sizeBytes) {
+        AddressChecker.checkAccess(address, sizeBytes);
+        long pageBytes = PageTable.findExtent(address) == null ? Libc.HUGE_PAGE_BYTES : Libc.PAGE_BYTES;
+        return Math.min(sizeBytes, pageBytes - (address & (pageBytes - 1)));
+    }
+
+    private static LinkageError toAccessError(Throwable cause) {
+        Throwables.throwIfUnchecked(cause);
         return new LinkageError("native memory access failed", cause);
     }
 }

@@ -1,18 +1,17 @@
 package dev.lockstep.state.memory;
 
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The limit on one node's native state memory, shared by its shards. The least used pages beyond it are backed by a file,
- * which the kernel caches. Small tables, undo logs and cached rows count towards the limit but never spill.
- * Thread-safe.
+ * The account of one worker's native memory, shared by its shards. The least used pages beyond its limit are backed by a file.
+ * Small tables and the caches of spilled pages and rows count towards the limit but never spill. Thread-safe.
  */
 public final class MemoryBudget implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
@@ -26,6 +25,9 @@ public final class MemoryBudget implements AutoCloseable {
     /** Within a step, cached rows may grow to one part in this many. */
     private static final int CACHE_LIMIT_DIVISOR = 5;
 
+    /** The frames of spilled pages may take one part in this many. */
+    private static final int FRAME_DIVISOR = 8;
+
     private static final int HEADROOM_DIVISOR = 20;
 
     private final long limitBytes;
@@ -33,7 +35,8 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
     private final AtomicBoolean hasSpillFailed = new AtomicBoolean();
-    private final AtomicLong undoBytes = new AtomicLong();
+    private final AtomicLongArray bytesByUse = new AtomicLongArray(MemoryUse.values().length);
+    private final AtomicLong frameBytes = new AtomicLong();
     private final AtomicLong cacheBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
 
@@ -70,9 +73,22 @@ public final class MemoryBudget implements AutoCloseable {
         return residentColdBytes.get();
     }
 
-    /** Returns the part of {@link #getResidentBytes} that is reserved for large undo logs. */
+    /** Returns the bytes of one use, in memory or spilled. */
+    public long getUsedBytes(MemoryUse use) {
+        return bytesByUse.get(use.ordinal());
+    }
+
     public long getUndoBytes() {
-        return undoBytes.get();
+        return getUsedBytes(MemoryUse.UNDO_LOGS);
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    /** Returns the free space on the disk of the spill file. */
+    public long getFreeDiskBytes() {
+        return spillFile == null ? 0 : spillFile.getUsableBytes();
     }
 
     /** Returns the part of {@link #getResidentBytes} that caches spilled rows. */
@@ -85,8 +101,25 @@ public final class MemoryBudget implements AutoCloseable {
         return spilledBytes.get();
     }
 
-    void addUndoBytes(long deltaBytes) {
-        undoBytes.addAndGet(deltaBytes);
+    void addUsedBytes(MemoryUse use, long deltaBytes) {
+        bytesByUse.addAndGet(use.ordinal(), deltaBytes);
+    }
+
+    void addFrameBytes(long deltaBytes) {
+        frameBytes.addAndGet(deltaBytes);
+        residentBytes.addAndGet(deltaBytes);
+    }
+
+    boolean hasFrameRoom() {
+        return frameBytes.get() < limitBytes / FRAME_DIVISOR;
+    }
+
+    void addSpilledBytes(long deltaBytes) {
+        spilledBytes.addAndGet(deltaBytes);
+    }
+
+    SpillFile getSpillFile() {
+        return Objects.requireNonNull(spillFile);
     }
 
     void addCacheBytes(long deltaBytes) {
@@ -121,21 +154,21 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     /**
-     * Backs the huge page at {@code address} by the spill file, and returns its offset there. If the disk is full it
-     * returns -1 and the budget is exceeded, because a step cannot be refused and a restart would meet the same disk.
+     * Returns the offset of a new extent of the spill file. If the disk is full it returns -1 and the budget is exceeded,
+     * because a step cannot be refused and a restart would meet the same disk.
      */
-    long trySpillPage(long address, boolean hasContent) {
-        try {
-            long offset = Objects.requireNonNull(spillFile).mapExtent(address, hasContent);
-            spilledBytes.addAndGet(Libc.HUGE_PAGE_BYTES);
+    long tryAllocateExtent() {
+        long offset = getSpillFile().tryAllocateExtent();
+        if (offset >= 0) {
+            addSpilledBytes(Libc.HUGE_PAGE_BYTES);
             hasSpillFailed.set(false);
-            return offset;
-        } catch (UncheckedIOException failure) {
-            if (!hasSpillFailed.getAndSet(true)) {
-                LOGGER.warn("Exceeding the memory budget of limitBytes={}: {}", limitBytes, failure.getMessage());
-            }
-            return -1;
+        } else if (!hasSpillFailed.getAndSet(true)) {
+            LOGGER.warn(
+                    "Exceeding the memory budget of limitBytes={}: the spill file cannot grow, with freeDiskBytes={}",
+                    limitBytes,
+                    getFreeDiskBytes());
         }
+        return offset;
     }
 
     /** Returns whether so much has spilled that a page cache of the budget's size would mostly miss. */
@@ -145,13 +178,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     @Nullable
     DirectReader tryCreateReader() {
-        return Objects.requireNonNull(spillFile).tryCreateReader();
-    }
-
-    /** Reverses {@link #trySpillPage} after the page is unmapped. */
-    void freeSpilledPage(long fileOffset) {
-        Objects.requireNonNull(spillFile).freeExtent(fileOffset);
-        spilledBytes.addAndGet(-Libc.HUGE_PAGE_BYTES);
+        return getSpillFile().tryCreateReader();
     }
 
     void addResidentPages(int pageCount, Residency residency) {

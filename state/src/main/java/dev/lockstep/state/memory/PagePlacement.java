@@ -29,6 +29,8 @@ final class PagePlacement {
     private final Set<RegionSet> sets = new LinkedHashSet<>();
     private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
     private final ReadBatch readBatch = new ReadBatch();
+    private final FramePool frames;
+    private int extentCount;
     private long prefaultCount;
     private long readCount;
     private boolean hasTriedReader;
@@ -36,6 +38,7 @@ final class PagePlacement {
 
     PagePlacement(MemoryBudget budget) {
         this.budget = budget;
+        this.frames = new FramePool(budget);
     }
 
     MemoryBudget getBudget() {
@@ -82,14 +85,48 @@ final class PagePlacement {
     }
 
     /** Returns whether another page of {@code set} may be in memory, after spilling a less valuable one if need be. */
-    boolean makeRoom(RegionSet set) {
+    boolean tryReservePage(RegionSet set) {
         return budget.hasRoom(set.getResidency()) || tryDisplaceFor(set);
     }
 
     /** Spills a page, if the budget is exhausted, in favor of memory that cannot spill. */
-    void makeRoom() {
+    void spillIfExhausted() {
         if (!budget.hasRoom(Residency.HOT)) {
             trySpillBelow(Double.POSITIVE_INFINITY);
+        }
+    }
+
+    /** Moves the huge page at {@code address} to the spill file, and returns its extent, or null if the disk is full. */
+    @Nullable
+    SpillExtent trySpillPage(long address, Residency residency, boolean hasContent) {
+        long fileOffset = budget.tryAllocateExtent();
+        if (fileOffset < 0) {
+            return null;
+        }
+        SpillExtent extent = new SpillExtent(budget.getSpillFile(), frames, fileOffset, residency);
+        extentCount++;
+        try {
+            if (hasContent) {
+                extent.writeAll(address);
+            }
+        } catch (CorruptStateException writeFailure) {
+            freeExtent(extent);
+            return null;
+        }
+        if (residency != Residency.COLD) {
+            Memory.enableWordTranslation();
+        }
+        budget.getSpillFile().mapExtent(address, fileOffset);
+        PageTable.setExtent(address, extent);
+        return extent;
+    }
+
+    /** Frees an extent whose page has been unmapped. */
+    void freeExtent(SpillExtent extent) {
+        extent.free();
+        budget.addSpilledBytes(-Libc.HUGE_PAGE_BYTES);
+        if (--extentCount == 0) {
+            frames.freeSlabs();
         }
     }
 
@@ -105,6 +142,11 @@ final class PagePlacement {
         // This evicts about as much as the last step admitted.
         while (budget.needsCacheEviction() && !cacheEvictions.isEmpty()) {
             cacheEvictions.remove().run();
+        }
+        // Frames and small allocations displace nothing at the time that they are made.
+        boolean canSpill = true;
+        while (canSpill && !budget.hasRoom(0)) {
+            canSpill = trySpillBelow(Double.POSITIVE_INFINITY);
         }
         long loadLimit = MIN_LOAD_LIMIT + readCount / READS_PER_LOAD;
         readCount = 0;

@@ -43,7 +43,7 @@ final class Prefaulter {
     /** Makes a huge page of the {@link AddressSpace} resident without changing it, even while its owner writes to it. */
     static void touchPage(long address) {
         for (long offset = 0; offset < Libc.HUGE_PAGE_BYTES; offset += Libc.PAGE_BYTES) {
-            Memory.addAtomically(address + offset, 0);
+            RawMemory.addAtomically(address + offset, 0);
         }
     }
 }

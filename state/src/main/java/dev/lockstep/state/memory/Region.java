@@ -1,13 +1,15 @@
 package dev.lockstep.state.memory;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reserved address range whose prefix is committed one huge page at a time, in memory while the budget lasts and in
  * the spill file after that. Spilling changes no address.
  */
 public final class Region {
-    private static final long RESIDENT = -1;
 
     private final RegionSet set;
     private final PagePlacement placement;
@@ -15,8 +17,8 @@ public final class Region {
     private final long address;
     private final long capacityBytes;
 
-    /** For each committed huge page, its offset in the spill file or {@link #RESIDENT}. */
-    private final LongArrayList fileOffsets = new LongArrayList();
+    /** For each committed huge page, its extent, or null if it is in memory. */
+    private final List<@Nullable SpillExtent> extents = new ArrayList<>(1);
 
     private volatile boolean isFreed;
 
@@ -39,7 +41,7 @@ public final class Region {
     }
 
     public long getCommittedBytes() {
-        return fileOffsets.size() * Libc.HUGE_PAGE_BYTES;
+        return extents.size() * Libc.HUGE_PAGE_BYTES;
     }
 
     /**
@@ -49,10 +51,13 @@ public final class Region {
     public void commit(long sizeBytes) {
         while (getCommittedBytes() < sizeBytes) {
             long pageAddress = address + getCommittedBytes();
-            long fileOffset = placement.makeRoom(set) ? RESIDENT : budget.trySpillPage(pageAddress, false);
-            fileOffsets.add(fileOffset);
-            countPage(fileOffset, 1);
-            if (fileOffset == RESIDENT
+            SpillExtent extent = placement.tryReservePage(set)
+                    ? null
+                    : placement.trySpillPage(pageAddress, set.getResidency(), false);
+            extents.add(extent);
+            AddressChecker.setSize(address, getCommittedBytes());
+            countPage(extent, 1);
+            if (extent == null
                     && (capacityBytes == Libc.HUGE_PAGE_BYTES || !HugePagePool.tryMoveSurplusPageTo(pageAddress))) {
                 placement.submitPrefault(() -> touchPage(pageAddress));
             }
@@ -61,20 +66,11 @@ public final class Region {
 
     /** Returns whether a committed byte is in the spill file. */
     public boolean isSpilled(long byteAddress) {
-        return findFileOffset(byteAddress, 1) >= 0;
-    }
-
-    /** Returns the offset of a committed range in the spill file, or -1 if it is resident or in two huge pages. */
-    public long findFileOffset(long startAddress, long sizeBytes) {
-        long pageOffset = fileOffsets.getLong((int) ((startAddress - address) / Libc.HUGE_PAGE_BYTES));
-        long offsetInPage = startAddress % Libc.HUGE_PAGE_BYTES;
-        return pageOffset == RESIDENT || offsetInPage + sizeBytes > Libc.HUGE_PAGE_BYTES
-                ? -1
-                : pageOffset + offsetInPage;
+        return PageTable.findExtent(byteAddress) != null;
     }
 
     boolean hasResidentPage() {
-        return fileOffsets.contains(RESIDENT);
+        return extents.contains(null);
     }
 
     boolean hasSpilledPage() {
@@ -83,13 +79,13 @@ public final class Region {
 
     /** Moves a resident huge page to the spill file, and returns false if the disk is full. */
     boolean trySpillPage() {
-        int index = fileOffsets.indexOf(RESIDENT);
-        long fileOffset = budget.trySpillPage(address + index * Libc.HUGE_PAGE_BYTES, true);
-        if (fileOffset != RESIDENT) {
-            fileOffsets.set(index, fileOffset);
+        int index = extents.indexOf(null);
+        SpillExtent extent = placement.trySpillPage(address + index * Libc.HUGE_PAGE_BYTES, set.getResidency(), true);
+        if (extent != null) {
+            extents.set(index, extent);
             set.addPages(-1, 1);
         }
-        return fileOffset != RESIDENT;
+        return extent != null;
     }
 
     /** Moves a spilled huge page back to memory. */
@@ -97,20 +93,26 @@ public final class Region {
         int index = findSpilledPage();
         long pageAddress = address + index * Libc.HUGE_PAGE_BYTES;
         set.startRead(pageAddress, Libc.HUGE_PAGE_BYTES);
-        byte[] content = Memory.getBytes(pageAddress, (int) Libc.HUGE_PAGE_BYTES);
         Libc.remapZeroed(pageAddress, Libc.HUGE_PAGE_BYTES);
-        Memory.putBytes(pageAddress, content);
-        budget.freeSpilledPage(fileOffsets.set(index, RESIDENT));
+        SpillExtent extent = Objects.requireNonNull(extents.get(index));
+        extent.readAll(pageAddress);
+        extents.set(index, null);
+        PageTable.setExtent(pageAddress, null);
+        placement.freeExtent(extent);
         set.addPages(1, -1);
     }
 
     void free() {
         isFreed = true;
+        AddressChecker.setSize(address, 0);
+        for (int index = findSpilledPage(); index >= 0; index--) {
+            PageTable.setExtent(address + index * Libc.HUGE_PAGE_BYTES, null);
+        }
         AddressSpace.freeRange(address, capacityBytes, hasSpilledPage());
-        for (long fileOffset : fileOffsets) {
-            countPage(fileOffset, -1);
-            if (fileOffset != RESIDENT) {
-                budget.freeSpilledPage(fileOffset);
+        for (SpillExtent extent : extents) {
+            countPage(extent, -1);
+            if (extent != null) {
+                placement.freeExtent(extent);
             }
         }
     }
@@ -121,14 +123,14 @@ public final class Region {
         }
     }
 
-    private void countPage(long fileOffset, int count) {
-        set.addPages(fileOffset == RESIDENT ? count : 0, fileOffset == RESIDENT ? 0 : count);
+    private void countPage(@Nullable SpillExtent extent, int count) {
+        set.addPages(extent == null ? count : 0, extent == null ? 0 : count);
     }
 
     /** Returns the index of the last spilled page, or -1. */
     private int findSpilledPage() {
-        int index = fileOffsets.size() - 1;
-        while (index >= 0 && fileOffsets.getLong(index) == RESIDENT) {
+        int index = extents.size() - 1;
+        while (index >= 0 && extents.get(index) == null) {
             index--;
         }
         return index;

@@ -51,13 +51,8 @@ public final class RegionSet {
         }
     }
 
-    /**
-     * Like {@link #startReads} for ranges that the caller copies at once. It may replace an address by that of a copy, which
-     * is valid until the next call.
-     *
-     * @param fileOffsets those of {@link Region#findFileOffset}
-     */
-    public void fetchRanges(long[] addresses, long[] fileOffsets, int count, long sizeBytes) {
+    /** Like {@link #startReads} for spilled ranges that the caller copies at once, so the reads may bypass the page cache. */
+    public void fetchRanges(long[] addresses, int count, long sizeBytes) {
         readAhead.sampleAddresses(addresses, count);
         boolean isDirect = count > 0 && sizeBytes <= DirectReader.MAX_RANGE_BYTES && readAhead.shouldReadDirectly();
         DirectReader reader = isDirect ? placement.findDirectReader() : null;
@@ -65,13 +60,14 @@ public final class RegionSet {
             readAheadIfMissing(addresses, count, sizeBytes);
         } else {
             placement.recordReads(count);
-            reader.readRanges(fileOffsets, addresses, count, sizeBytes);
+            reader.readRanges(addresses, count, sizeBytes);
         }
     }
 
     /** Starts reading a range, because spilled pages have no read-ahead. */
     public void startRead(long address, long sizeBytes) {
-        if (hasSpilled()) {
+        if (hasSpilled()
+                && (PageTable.findExtent(address) != null || PageTable.findExtent(address + sizeBytes - 1) != null)) {
             placement.getReadBatch().addRange(address, sizeBytes);
             placement.getReadBatch().submit();
         }

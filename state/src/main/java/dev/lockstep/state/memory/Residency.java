@@ -6,7 +6,7 @@ public enum Residency {
     HOT(4),
     /** Rows. */
     WARM(1),
-    /** Data that is rarely read. It spills long before the budget is exhausted, and never returns. */
+    /** Data that is rarely read, and only by copying. It spills long before the budget is exhausted, and never returns. */
     COLD(0);
 
     /** The relative cost of an access to a spilled page. */

@@ -3,11 +3,8 @@ package dev.lockstep.state.memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,39 +12,71 @@ import org.jspecify.annotations.Nullable;
  * nothing durable: checkpoints do. Thread-safe.
  */
 final class SpillFile implements AutoCloseable {
-    /** Writes of one page keep the page cache's unit of eviction and write-back at one page. */
-    private static final int WRITE_BYTES = 4096;
-
-    private final FileChannel channel;
+    private final Path directory;
     private final int fileDescriptor;
     private final int directFileDescriptor;
     private final LongArrayList freeOffsets = new LongArrayList();
     private long sizeBytes;
+    private volatile boolean isClosed;
 
     SpillFile(Path directory) {
+        this.directory = directory;
         try {
             Path path = Files.createTempFile(Files.createDirectories(directory), "state-", ".spill");
-            channel = FileChannel.open(path, StandardOpenOption.WRITE);
             fileDescriptor = Libc.openFile(path);
             directFileDescriptor = Libc.openFileForDirectReads(path);
             Files.delete(path);
             if (fileDescriptor < 0) {
                 throw new IOException("open failed for path=" + path);
             }
+            LibcFiles.disableReadAhead(fileDescriptor);
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot create a spill file in directory=" + directory, cause);
         }
     }
 
-    /**
-     * Backs the huge page at {@code address} with an extent, zeroed or with the page's content, and returns the
-     * extent's offset.
-     */
-    long mapExtent(long address, boolean hasContent) {
+    /** Returns the offset of an extent whose disk blocks are allocated, or -1 if the disk is full. */
+    long tryAllocateExtent() {
         long offset = takeOffset();
-        writeExtent(offset, address, hasContent);
-        Libc.mapFile(address, Libc.HUGE_PAGE_BYTES, fileDescriptor, offset);
-        return offset;
+        if (LibcFiles.tryAllocate(getDescriptor(), offset, Libc.HUGE_PAGE_BYTES)) {
+            return offset;
+        }
+        freeExtent(offset);
+        return -1;
+    }
+
+    /**
+     * Replaces the memory of the huge page at {@code address} by a mapping of an extent. The mapping serves only to start reads
+     * and to query the page cache: data that came through it would be unverified.
+     */
+    void mapExtent(long address, long offset) {
+        Libc.mapFile(address, Libc.HUGE_PAGE_BYTES, getDescriptor(), offset);
+    }
+
+    /** Returns an extent's disk blocks to the file system. */
+    void freeExtent(long offset) {
+        LibcFiles.deallocate(getDescriptor(), offset, Libc.HUGE_PAGE_BYTES);
+        synchronized (this) {
+            freeOffsets.add(offset);
+        }
+    }
+
+    void readPage(long offset, long targetAddress) {
+        if (LibcFiles.read(getDescriptor(), targetAddress, Libc.PAGE_BYTES, offset) != Libc.PAGE_BYTES) {
+            throw new CorruptStateException("read failed", offset);
+        }
+    }
+
+    /** Writes one page. Larger writes would enlarge the page cache's unit of eviction and write-back. */
+    void writePage(long offset, long sourceAddress) {
+        if (LibcFiles.write(getDescriptor(), sourceAddress, Libc.PAGE_BYTES, offset) != Libc.PAGE_BYTES) {
+            throw new CorruptStateException("write failed", offset);
+        }
+    }
+
+    /** Returns the free space of the file's disk. */
+    long getUsableBytes() {
+        return directory.toFile().getUsableSpace();
     }
 
     @Nullable
@@ -55,8 +84,16 @@ final class SpillFile implements AutoCloseable {
         return DirectReader.tryCreate(directFileDescriptor);
     }
 
-    synchronized void freeExtent(long offset) {
-        freeOffsets.add(offset);
+    @Override
+    public void close() {
+        isClosed = true;
+        Libc.closeFile(fileDescriptor);
+        Libc.closeFile(directFileDescriptor);
+    }
+
+    /** Returns the descriptor, or an invalid one after {@link #close}, when its number may belong to another file. */
+    private int getDescriptor() {
+        return isClosed ? -1 : fileDescriptor;
     }
 
     private synchronized long takeOffset() {
@@ -65,32 +102,5 @@ final class SpillFile implements AutoCloseable {
         }
         sizeBytes += Libc.HUGE_PAGE_BYTES;
         return sizeBytes - Libc.HUGE_PAGE_BYTES;
-    }
-
-    /** Allocates the disk blocks, so that a full disk is an exception here rather than a signal at a later store. */
-    private void writeExtent(long offset, long address, boolean hasContent) {
-        byte[] zeros = new byte[WRITE_BYTES];
-        try {
-            for (long start = 0; start < Libc.HUGE_PAGE_BYTES; start += WRITE_BYTES) {
-                ByteBuffer page = ByteBuffer.wrap(hasContent ? Memory.getBytes(address + start, WRITE_BYTES) : zeros);
-                while (page.hasRemaining()) {
-                    channel.write(page, offset + start + page.position());
-                }
-            }
-        } catch (IOException cause) {
-            freeExtent(offset);
-            throw new UncheckedIOException("cannot extend the spill file at offset=" + offset + ": " + cause, cause);
-        }
-    }
-
-    @Override
-    public void close() {
-        Libc.closeFile(fileDescriptor);
-        Libc.closeFile(directFileDescriptor);
-        try {
-            channel.close();
-        } catch (IOException cause) {
-            throw new UncheckedIOException(cause);
-        }
     }
 }

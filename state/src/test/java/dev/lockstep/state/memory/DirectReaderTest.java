@@ -12,13 +12,17 @@ import org.junit.jupiter.api.io.TempDir;
 class DirectReaderTest {
     private static final int ROW_BYTES = 56;
 
+    private static boolean needsRead(long address) {
+        return PageTable.findExtent(address).needsRead(SpillExtent.getPageIndex(address));
+    }
+
     @Test
-    void readsWhatWasJustStoredThroughTheMapping(@TempDir Path directory) {
+    void loadsThePagesThatWereJustWrittenBack(@TempDir Path directory) {
         try (MemoryBudget budget = MemoryBudget.create(0, directory);
                 Allocator allocator = new Allocator(budget);
                 DirectReader reader = budget.tryCreateReader()) {
             assumeThat(reader).isNotNull();
-            Region region = allocator.createRegionSet(Residency.WARM).reserveRegion(2 * Allocator.HUGE_PAGE_BYTES);
+            Region region = allocator.createRegionSet(Residency.WARM).reserveRegion(4 * Allocator.HUGE_PAGE_BYTES);
             region.commit(region.getCapacityBytes());
             Random random = new Random(1);
             for (int round = 0; round < 5; round++) {
@@ -27,21 +31,21 @@ class DirectReaderTest {
                         .toArray();
                 homes[0] = region.getAddress() + Allocator.HUGE_PAGE_BYTES - Long.BYTES;
                 homes[1] = region.getAddress() + Libc.PAGE_BYTES - Long.BYTES;
+                byte[] expected = new byte[(int) region.getCapacityBytes()];
+                random.nextBytes(expected);
+                Memory.putBytes(region.getAddress(), expected);
+                long[] missing =
+                        Arrays.stream(homes).filter(DirectReaderTest::needsRead).toArray();
+
+                reader.readRanges(homes, homes.length, ROW_BYTES);
+
+                assertThat(missing).hasSizeGreaterThan(100);
+                assertThat(Arrays.stream(missing).filter(DirectReaderTest::needsRead))
+                        .isEmpty();
                 for (long home : homes) {
-                    Memory.putWords(home, random.longs(ROW_BYTES / Long.BYTES).toArray(), 0, ROW_BYTES / Long.BYTES);
-                }
-                long[] fileOffsets = Arrays.stream(homes)
-                        .map(home -> region.findFileOffset(home, ROW_BYTES))
-                        .toArray();
-                long[] copies = homes.clone();
-
-                reader.readRanges(fileOffsets, copies, homes.length, ROW_BYTES);
-
-                assertThat(fileOffsets[0]).isNegative();
-                for (int index = 0; index < homes.length; index++) {
-                    assertThat(copies[index] == homes[index]).isEqualTo(fileOffsets[index] < 0);
-                    assertThat(Memory.getBytes(copies[index], ROW_BYTES))
-                            .isEqualTo(Memory.getBytes(homes[index], ROW_BYTES));
+                    int offset = (int) (home - region.getAddress());
+                    assertThat(Memory.getBytes(home, ROW_BYTES))
+                            .isEqualTo(Arrays.copyOfRange(expected, offset, offset + ROW_BYTES));
                 }
             }
         }
