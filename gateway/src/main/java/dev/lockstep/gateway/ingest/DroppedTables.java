@@ -5,8 +5,10 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.sequencer.RemovedTables;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
@@ -42,10 +44,12 @@ public record DroppedTables(
                 .orElse(null);
     }
 
-    /** Returns the tables after truncatedTimestamp, with addedEntries, which were read after newCatalogVersion. */
-    DroppedTables withEntries(long newCatalogVersion, long truncatedTimestamp, List<Entry> addedEntries) {
-        List<Entry> entries = Stream.concat(entriesById.values().stream(), addedEntries.stream())
-                .filter(entry -> entry.dropTimestamp() > truncatedTimestamp)
+    /** Returns the retained tables with those of removed, which was read after newCatalogVersion was committed. */
+    DroppedTables withRemovedTables(long newCatalogVersion, RemovedTables removed) {
+        Stream<Entry> addedEntries = removed.entries().stream()
+                .map(entry -> new Entry(CatalogCodec.decodeTable(entry.value()), entry.timestamp()));
+        List<Entry> entries = Stream.concat(entriesById.values().stream(), addedEntries)
+                .filter(entry -> entry.dropTimestamp() > removed.truncatedTimestamp())
                 .toList();
         return new DroppedTables(
                 newCatalogVersion,

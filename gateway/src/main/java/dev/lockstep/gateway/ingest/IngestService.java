@@ -110,7 +110,9 @@ public final class IngestService {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
             if (droppedTableLoad.isDone()) {
                 long version = catalogs.getCatalog().getVersion();
-                droppedTables = droppedTables.withEntries(version, 0, List.of());
+                droppedTableLoad = sequencer
+                        .getRemovedTables(droppedTables.lastTimestamp())
+                        .thenAccept(removed -> droppedTables = droppedTables.withRemovedTables(version, removed));
             }
             return droppedTableLoad.thenCompose(_ -> loadDroppedTables(catalog));
         });
