@@ -2,6 +2,7 @@ package dev.lockstep.cli;
 
 import dev.lockstep.cli.bench.BenchCommand;
 import dev.lockstep.cli.bench.DemoCommand;
+import dev.lockstep.cli.bench.IsolationCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
 import dev.lockstep.cli.node.CertificatesCommand;
 import dev.lockstep.cli.node.NodeCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             CertificatesCommand.class,
             BenchCommand.class,
+            IsolationCommand.class,
             VerifyCommand.class
         })
 public final class Main {

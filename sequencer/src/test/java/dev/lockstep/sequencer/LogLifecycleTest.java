@@ -41,6 +41,17 @@ class LogLifecycleTest {
     }
 
     @Test
+    void pinsTheBlobsOfACheckpointThatTookLongerThanTheRetention() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        BlobId blob = cluster.writeBlob(BlobKind.CHECKPOINT);
+        cluster.simulation.runFor(TestCluster.RETENTION.multipliedBy(3));
+
+        assertThat(cluster.countCopies(blob)).isEqualTo(3);
+        assertThat(updateWorkerState(cluster, 0, List.of(blob))).isTrue();
+    }
+
+    @Test
     void deletesAReleasedBlobBeforeTheRetentionEndsAndNeverPinsItAgain() {
         TestCluster cluster = new TestCluster(1, 3);
         BlobId blob = cluster.writeBlob(BlobKind.CHECKPOINT);

@@ -129,9 +129,10 @@ final class RecordLog {
         return entriesByProducer.getOrDefault(producer, List.of());
     }
 
+    /** Returns the uptime from which blobs may still be needed: those of the records, and of any checkpoint after them. */
     long getOldestBlobMillis() {
         return records.values().stream()
-                .mapToLong(StoredRecord::oldestBlobMillis)
+                .mapToLong(stored -> Math.min(stored.oldestBlobMillis(), stored.uptimeMillis()))
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

@@ -38,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  * The sequencers' replicated state: a deterministic function of the committed commands.
  *
  * <p>Retention is measured in cluster uptime, which advances with the timestamps but by a bounded amount for each, so
- * that an outage expires nothing. A blob created before the admission fence can no longer be sequenced or pinned, and
- * the garbage fence never passes the admission fence or a blob of a retained record.
+ * that an outage expires nothing. A blob created before the admission fence can no longer be sequenced, nor one before the
+ * garbage fence be pinned. The garbage fence never passes the admission fence, a retained record or its blobs. Records are
+ * retained until a checkpoint covers them, so a checkpoint may take any time.
  */
 public final class SequencerState implements ReplicatedStateMachine {
     private static final long MAX_UPTIME_STEP_MILLIS = 250;
@@ -296,11 +297,11 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean updateWorkerState(UpdateWorkerState update) {
+        long fenceMillis = getGarbageFenceMillis();
         if (update.expectedVersion() != workerState.version()
                 || update.replayFloorTimestamp() < workerState.replayFloorTimestamp()
                 || update.addedBlobs().stream()
-                        .anyMatch(blob ->
-                                blob.createdUptimeMillis() < admissionFenceMillis || releasedBlobs.contains(blob))) {
+                        .anyMatch(blob -> blob.createdUptimeMillis() < fenceMillis || releasedBlobs.contains(blob))) {
             return false;
         }
         Set<BlobId> removedBlobs = new HashSet<>(update.removedBlobs());
@@ -311,7 +312,6 @@ public final class SequencerState implements ReplicatedStateMachine {
         workerState =
                 new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp(), liveBlobs);
         releasedBlobs.addAll(update.removedBlobs());
-        long fenceMillis = getGarbageFenceMillis();
         releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
         return true;
     }
