@@ -3,6 +3,7 @@ package dev.lockstep.cli.cluster;
 import dev.lockstep.server.StatusReport;
 import dev.lockstep.server.local.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,10 @@ public final class StatusPrinter {
     public static void printConnectionHelp(LocalCluster cluster) throws IOException {
         Map<String, String> urls = cluster.getUrls(cluster.listGatewayPorts().getFirst());
         System.out.printf("  SQL:          psql %s%n", urls.get("sql_url"));
-        System.out.printf("  Web console:  %s/%n", urls.get("http_url"));
+        URI httpUrl = URI.create(Objects.requireNonNull(urls.get("http_url")));
+        System.out.printf(
+                "  Web console:  http://%s:%d/#user=%s%n",
+                httpUrl.getHost(), httpUrl.getPort(), httpUrl.getRawUserInfo().replaceFirst(":", "&password="));
         System.out.printf("  Java client:  %s%n", cluster.getClientUrl());
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
@@ -39,36 +40,49 @@ final class HttpRouter {
         authentication = new HttpAuthentication(gateway);
         TransactionEndpoint transactions = new TransactionEndpoint(gateway);
         QueryEndpoint queries = new QueryEndpoint(context);
-        routesByPath = Map.of(
-                "/v1/transactions",
-                new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::saveTransactions),
-                TransactionEndpoint.PRODUCERS_PATH,
-                new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::describeProducer),
-                "/v1/producers",
-                new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::listProducers),
-                "/v1/retired-producers",
-                new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::retireProducers),
-                "/v1/query",
-                new Route(HttpMethod.POST, Principal.Scope.READ, queries::runQueries),
-                "/v1/sql",
-                new Route(HttpMethod.POST, Principal.Scope.ALL, queries::runScript),
-                SUBSCRIBE_PATH,
-                new Route(HttpMethod.GET, Principal.Scope.SUBSCRIBE, new SubscribeEndpoint(context)::streamEvents),
-                "/v1/tokens",
-                new Route(HttpMethod.POST, Principal.Scope.PASSWORD, authentication::createToken),
-                "/v1/status",
-                new Route(HttpMethod.GET, Principal.Scope.READ, new StatusEndpoint(gateway)::reportStatus),
-                "/metrics",
-                new Route(
-                        HttpMethod.GET,
-                        Principal.Scope.READ,
-                        (exchange, _) -> exchange.sendResponse(
-                                HttpResponseStatus.OK,
-                                "text/plain; version=0.0.4; charset=utf-8",
-                                metricsSource
-                                        .fetchMetrics(exchange.getParameters().get("node"))
-                                        .join()
-                                        .getBytes(UTF_8))));
+        routesByPath = ImmutableMap.<String, Route>builder()
+                .put(
+                        "/v1/transactions",
+                        new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::saveTransactions))
+                .put(
+                        TransactionEndpoint.PRODUCERS_PATH,
+                        new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::describeProducer))
+                .put("/v1/producers", new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::listProducers))
+                .put(
+                        "/v1/retired-producers",
+                        new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::retireProducers))
+                .put("/v1/query", new Route(HttpMethod.POST, Principal.Scope.READ, queries::runQueries))
+                .put("/v1/sql", new Route(HttpMethod.POST, Principal.Scope.ALL, queries::runScript))
+                .put(
+                        SUBSCRIBE_PATH,
+                        new Route(
+                                HttpMethod.GET,
+                                Principal.Scope.SUBSCRIBE,
+                                new SubscribeEndpoint(context)::streamEvents))
+                .put("/v1/tokens", new Route(HttpMethod.POST, Principal.Scope.PASSWORD, authentication::createToken))
+                .put(
+                        "/v1/tokens/revoke",
+                        new Route(
+                                HttpMethod.POST,
+                                Principal.Scope.SUBSCRIBE,
+                                new RevocationEndpoint(gateway)::revokeToken))
+                .put(
+                        "/v1/status",
+                        new Route(HttpMethod.GET, Principal.Scope.READ, new StatusEndpoint(gateway)::reportStatus))
+                .put(
+                        "/metrics",
+                        new Route(
+                                HttpMethod.GET,
+                                Principal.Scope.READ,
+                                (exchange, _) -> exchange.sendResponse(
+                                        HttpResponseStatus.OK,
+                                        "text/plain; version=0.0.4; charset=utf-8",
+                                        metricsSource
+                                                .fetchMetrics(
+                                                        exchange.getParameters().get("node"))
+                                                .join()
+                                                .getBytes(UTF_8))))
+                .buildOrThrow();
     }
 
     /** Responds to the request, and returns how much of its unread body is worth skipping to keep the connection. */

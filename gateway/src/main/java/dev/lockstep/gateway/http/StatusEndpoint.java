@@ -16,6 +16,7 @@ import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -31,6 +32,7 @@ record StatusEndpoint(Gateway gateway) {
         ObjectNode status = JsonSupport.MAPPER
                 .createObjectNode()
                 .put("timestamp", report.timestamp())
+                .put("clock_ms", System.currentTimeMillis())
                 .put("stall_ms", report.stallMillis())
                 .put("publication_p99_ms", report.publicationP99Millis())
                 .put("transactions_per_second", report.transactionsPerSecond())
@@ -64,9 +66,14 @@ record StatusEndpoint(Gateway gateway) {
     private void addViews(ArrayNode views, Principal principal, List<ShardStatistics> shards) {
         Catalog catalog = gateway.getCachedCatalog();
         CatalogUser user = Authenticator.requireUser(catalog, principal.userName());
+        Map<Integer, Long> sourceLags =
+                gateway.getStatusReporter().getConnectors().computeSourceLags(catalog);
         for (CatalogView view : catalog.getMaterializedViews()) {
             if (user.hasGrant(new Grant(Privilege.READ, view.id()))) {
-                ObjectNode fields = views.addObject().put("name", view.name());
+                ObjectNode fields = views.addObject()
+                        .put("name", view.name())
+                        .put("source_lag_ms", sourceLags.get(view.id()))
+                        .removeNulls();
                 if (!shards.isEmpty()) {
                     fields.put(
                             "state_bytes",

@@ -3,11 +3,16 @@ package dev.lockstep.gateway.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.transport.Environment;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +74,20 @@ public final class ConnectorMonitor {
             }
         }
         return connectors;
+    }
+
+    /** Returns the highest known lag of the sources that each relation depends on, by relation id. */
+    public Map<Integer, Long> computeSourceLags(Catalog catalog) {
+        Map<Integer, Long> lagsByRelationId = new HashMap<>();
+        for (ConnectorStatus status : statuses) {
+            CatalogConnector connector = catalog.findConnector(status.name());
+            Long lagMillis = getLagMillis(status);
+            if (connector != null && connector.direction() == CatalogConnector.Direction.SOURCE && lagMillis != null) {
+                Dependencies.findDependents(catalog, connector.relationIds())
+                        .forEach(id -> lagsByRelationId.merge(id, lagMillis, Math::max));
+            }
+        }
+        return lagsByRelationId;
     }
 
     private Optional<ConnectorStatus> findStatus(String name) {

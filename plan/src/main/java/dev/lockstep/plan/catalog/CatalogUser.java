@@ -11,20 +11,39 @@ import org.jspecify.annotations.Nullable;
  * @param verifier null if the user has no password and so cannot log in
  * @param superuser whether the user holds every grant and manages users, sources and sinks
  */
-public record CatalogUser(String name, @Nullable ScramVerifier verifier, boolean superuser, List<Grant> grants) {
+public record CatalogUser(
+        String name,
+        @Nullable ScramVerifier verifier,
+        boolean superuser,
+        List<Grant> grants,
+        List<RevokedToken> revokedTokens) {
+    /** A bearer token that is refused before its expiry, identified by the start of its signature. */
+    public record RevokedToken(long signaturePrefix, long expiryMillis) {}
+
+    public CatalogUser(String name, @Nullable ScramVerifier verifier, boolean superuser, List<Grant> grants) {
+        this(name, verifier, superuser, grants, List.of());
+    }
+
+    public CatalogUser withRevokedTokens(List<RevokedToken> tokens) {
+        return new CatalogUser(name, verifier, superuser, grants, tokens);
+    }
+
     public boolean hasGrant(Grant required) {
         return superuser || grants.stream().anyMatch(grant -> grant.implies(required));
     }
 
     public CatalogUser withGrants(List<Grant> newGrants) {
-        return new CatalogUser(name, verifier, superuser, newGrants);
+        return new CatalogUser(name, verifier, superuser, newGrants, revokedTokens);
     }
 
     void writeTo(ByteWriter writer) {
         writer.writeString(name)
                 .writeNullable(verifier, ScramVerifier::writeTo)
                 .writeBoolean(superuser)
-                .writeList(grants, Grant::writeTo);
+                .writeList(grants, Grant::writeTo)
+                .writeList(
+                        revokedTokens,
+                        (token, _) -> writer.writeLong(token.signaturePrefix).writeVarint(token.expiryMillis));
     }
 
     static CatalogUser readFrom(ByteReader reader, int formatVersion) {
@@ -32,6 +51,9 @@ public record CatalogUser(String name, @Nullable ScramVerifier verifier, boolean
                 reader.readString(),
                 reader.readNullable(ScramVerifier::readFrom),
                 reader.readBoolean(),
-                reader.readList(Grant::readFrom));
+                reader.readList(Grant::readFrom),
+                formatVersion < 3
+                        ? List.of()
+                        : reader.readList(_ -> new RevokedToken(reader.readLong(), reader.readVarint())));
     }
 }

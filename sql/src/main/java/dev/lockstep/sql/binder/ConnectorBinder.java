@@ -73,6 +73,12 @@ final class ConnectorBinder {
                     "ACCEPT GAP applies only to Kafka sources; use RESNAPSHOT for \"%s\"",
                     change.name());
         }
+        if (alter.request() == Request.RESNAPSHOT && connector.system().equals("kafka")) {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE,
+                    "Kafka source \"%s\" has no snapshot; to read its topic again, drop it, truncate its tables and create it",
+                    change.name());
+        }
         Map<String, String> options =
                 new HashMap<>(ConnectorOptions.alterOptions(connector, change.options(), change.resetNames()));
         String revision = Long.toString(connector.getRevision(Request.RETRY) + 1);

@@ -107,6 +107,7 @@ final class ConnectorOptions {
         takeMatching("topic", null, "[\\w.-]{1,249}", "a Kafka topic name");
         takeMatching("start_offsets", "", "(%1$s(,%1$s)*+)?".formatted(OFFSET), "a list of partition:offset");
         takeChoice("on_error", "stop", "reject");
+        takeChoice("allow_compaction", "false", "true");
         takeText("sslrootcert", "");
         if (takeChoice("security_protocol", "plaintext", "ssl", "sasl_plaintext", "sasl_ssl")
                 .startsWith("sasl")) {

@@ -64,7 +64,8 @@ final class UserBinder {
                 user.name(),
                 verifier,
                 Objects.requireNonNullElse(define.superuser(), user.superuser()),
-                user.grants()));
+                user.grants(),
+                define.password() == null ? user.revokedTokens() : List.of()));
         return define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
     }
 
