@@ -8,12 +8,15 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.UUID;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between words and Java objects, off the hot path. The classes are Boolean, Long (all integer types),
  * BigDecimal, Double, String, LocalDate, LocalDateTime, Instant (timestamptz), {@link Interval} and UUID. NULL is
- * null, and an error value is its {@link ErrorCode}.
+ * null, and an error value is its {@link ErrorCode}. Infinite dates and timestamps are {@code MAX} and {@code MIN}
+ * of their class.
  */
 public final class Values {
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -30,9 +33,14 @@ public final class Values {
             case NUMERIC -> toBigDecimal(word, type, pool);
             case REAL, DOUBLE -> Double.valueOf(Words.toDouble(word));
             case TEXT, VARCHAR, UNKNOWN -> TextWords.toString(word, pool);
-            case DATE -> LocalDate.ofEpochDay(word);
-            case TIMESTAMP -> LocalDateTime.ofInstant(toInstant(word), ZoneOffset.UTC);
-            case TIMESTAMPTZ -> toInstant(word);
+            case DATE -> toTemporal(word, LocalDate.MIN, LocalDate.MAX, LocalDate::ofEpochDay);
+            case TIMESTAMP ->
+                toTemporal(
+                        word,
+                        LocalDateTime.MIN,
+                        LocalDateTime.MAX,
+                        micros -> LocalDateTime.ofInstant(toInstant(micros), ZoneOffset.UTC));
+            case TIMESTAMPTZ -> toTemporal(word, Instant.MIN, Instant.MAX, Values::toInstant);
             case INTERVAL -> Interval.fromWord(word, pool);
             case UUID -> toUuid(pool.getBytes(word));
         };
@@ -52,9 +60,14 @@ public final class Values {
             case NUMERIC -> fromBigDecimal((BigDecimal) value, type, pool);
             case REAL, DOUBLE -> Words.fromDouble((Double) value);
             case TEXT, VARCHAR, UNKNOWN -> TextWords.fromString((String) value, pool);
-            case DATE -> ((LocalDate) value).toEpochDay();
-            case TIMESTAMP -> fromInstant(((LocalDateTime) value).toInstant(ZoneOffset.UTC));
-            case TIMESTAMPTZ -> fromInstant((Instant) value);
+            case DATE -> fromTemporal((LocalDate) value, LocalDate.MIN, LocalDate.MAX, LocalDate::toEpochDay);
+            case TIMESTAMP ->
+                fromTemporal(
+                        (LocalDateTime) value,
+                        LocalDateTime.MIN,
+                        LocalDateTime.MAX,
+                        dateTime -> fromInstant(dateTime.toInstant(ZoneOffset.UTC)));
+            case TIMESTAMPTZ -> fromTemporal((Instant) value, Instant.MIN, Instant.MAX, Values::fromInstant);
             case INTERVAL -> ((Interval) value).toWord(pool);
             case UUID -> fromUuid((UUID) value, pool);
         };
@@ -78,6 +91,20 @@ public final class Values {
         }
         return IntegerWords.fromBigInteger(
                 value.setScale(Math.max(0, type.scale()), RoundingMode.HALF_UP).unscaledValue(), pool);
+    }
+
+    private static <T> T toTemporal(long word, T minimum, T maximum, LongFunction<T> convertFinite) {
+        if (Words.isInfinite(word)) {
+            return word == Words.INFINITY ? maximum : minimum;
+        }
+        return convertFinite.apply(word);
+    }
+
+    private static <T> long fromTemporal(T value, T minimum, T maximum, ToLongFunction<T> convertFinite) {
+        if (value.equals(maximum)) {
+            return Words.INFINITY;
+        }
+        return value.equals(minimum) ? Words.NEGATIVE_INFINITY : convertFinite.applyAsLong(value);
     }
 
     private static Instant toInstant(long micros) {

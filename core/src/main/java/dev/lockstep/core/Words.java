@@ -22,6 +22,12 @@ public final class Words {
     public static final long TRUE = 1;
     public static final long MIN_INLINE = Long.MIN_VALUE + (1L << SPECIAL_BITS);
 
+    /** The date or timestamp that is later than all others. */
+    public static final long INFINITY = Long.MAX_VALUE;
+
+    /** The date or timestamp that is earlier than all others. */
+    public static final long NEGATIVE_INFINITY = MIN_INLINE;
+
     static final long FIRST_HANDLE = Long.MIN_VALUE + (1L << 32);
     static final int ERROR_ID_LIMIT = 1 << ERROR_ID_BITS;
 
@@ -34,6 +40,11 @@ public final class Words {
     /** Returns a negative number unless the word is inline. The JIT vectorizes an OR of these, but not a minimum of words. */
     public static long getSpecialSign(long word) {
         return ((word ^ NULL) >>> SPECIAL_BITS) - 1;
+    }
+
+    /** Returns whether the word of a date or timestamp is one of the two infinities. */
+    public static boolean isInfinite(long word) {
+        return word == INFINITY || word == NEGATIVE_INFINITY;
     }
 
     public static boolean isHandle(long word) {

@@ -2,6 +2,7 @@ package dev.lockstep.expression;
 
 import com.google.common.collect.ImmutableList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -102,6 +103,8 @@ public enum ScalarFunction {
     REGEXP_LIKE("~", "regexp_like"),
     REGEXP_ILIKE("~*"),
     REGEXP_REPLACE("regexp_replace"),
+    /** Translates the pattern of SIMILAR TO to a regular expression. */
+    SIMILAR_TO_ESCAPE("similar_to_escape"),
 
     DATE_TRUNC("date_trunc"),
     DATE_BIN("date_bin"),
@@ -111,6 +114,8 @@ public enum ScalarFunction {
     AGE("age"),
     MAKE_DATE("make_date"),
     MAKE_TIMESTAMP("make_timestamp"),
+    MAKE_TIMESTAMPTZ("make_timestamptz"),
+    ISFINITE("isfinite"),
     JUSTIFY_HOURS("justify_hours"),
     JUSTIFY_DAYS("justify_days"),
     JUSTIFY_INTERVAL("justify_interval"),
@@ -118,7 +123,18 @@ public enum ScalarFunction {
     TO_DATE("to_date"),
     TO_TIMESTAMP("to_timestamp"),
     /** {@code source AT TIME ZONE zone}; takes the zone first. */
-    TIMEZONE("timezone");
+    TIMEZONE("timezone"),
+    PARSE_IN_ZONE,
+    FORMAT_IN_ZONE,
+
+    // The steps that solve a comparison for now(); see ClockBounds.
+    BOUND_FROM_DATE,
+    BOUND_AT_DISTANCE,
+    SHIFT_BOUND,
+    INVERT_MONTH_SHIFT,
+    INVERT_TRUNCATION,
+    INVERT_TO_LOCAL,
+    INVERT_TO_UTC;
 
     private static final Map<String, ScalarFunction> BY_SQL_NAME = indexBySqlName();
 
@@ -131,6 +147,11 @@ public enum ScalarFunction {
     /** Finds the function with a lower-case name or operator symbol. */
     public static Optional<ScalarFunction> findBySqlName(String sqlName) {
         return Optional.ofNullable(BY_SQL_NAME.get(sqlName));
+    }
+
+    /** Returns the names and symbols by which SQL reaches this function. */
+    public List<String> getSqlNames() {
+        return sqlNames;
     }
 
     /** Returns the name or symbol for messages and plans. */

@@ -78,7 +78,8 @@ class PostgresAgreementTest {
 
     static Stream<ScalarFunction> getOverloadedFunctions() {
         return Arrays.stream(ScalarFunction.values())
-                .filter(function -> !FunctionRegistry.getOverloads(function).isEmpty());
+                .filter(function -> !FunctionRegistry.getOverloads(function).isEmpty())
+                .filter(function -> function.compareTo(ScalarFunction.PARSE_IN_ZONE) < 0);
     }
 
     @ParameterizedTest
@@ -211,6 +212,9 @@ class PostgresAgreementTest {
         String name = function.getDisplayName().replace("%", "%%");
         if (function == ScalarFunction.NEGATE || function == ScalarFunction.BIT_NOT) {
             return function == ScalarFunction.NEGATE ? "- %s" : "~ %s";
+        }
+        if (function == ScalarFunction.REGEXP_LIKE && argumentCount == 3) {
+            return "regexp_like(%s, %s, %s)";
         }
         if (!function.isOperator()) {
             return "pg_catalog." + name + "(" + String.join(", ", Collections.nCopies(argumentCount, "%s")) + ")";

@@ -245,7 +245,7 @@ class ViewPlanningTest {
         for (String query : List.of(
                 "SELECT now() - sold_at FROM sales",
                 "SELECT 1 FROM sales WHERE extract(hour FROM now()) = amount",
-                "SELECT 1 FROM sales WHERE sold_at > now() - interval '1 month'")) {
+                "SELECT 1 FROM sales WHERE sold_at > now() AT TIME ZONE interval '1 hour'")) {
             assertThatThrownBy(() -> planViews(query))
                     .isInstanceOfSatisfying(
                             LockstepException.class,

@@ -20,9 +20,11 @@ final class SessionBinder {
     private final Backend backend;
     private final Waiter waiter;
     private final String userName;
+    private final SessionSettings settings;
     private long lastCatalogVersion;
 
-    SessionBinder(Backend backend, Waiter waiter, String userName) {
+    SessionBinder(Backend backend, Waiter waiter, String userName, SessionSettings settings) {
+        this.settings = settings;
         this.backend = backend;
         this.waiter = waiter;
         this.userName = userName;
@@ -56,7 +58,7 @@ final class SessionBinder {
         if (user == null) {
             throw LockstepException.format(ErrorCode.PERMISSION_DENIED, "user \"%s\" does not exist", userName);
         }
-        BoundStatement bound = Binder.bind(catalog, parsed, values);
+        BoundStatement bound = Binder.bind(catalog, parsed, values, settings.getTimeZone());
         bound.checkAccess(catalog, user);
         lastCatalogVersion = catalog.getVersion();
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {

@@ -7,6 +7,8 @@ import dev.lockstep.core.Interval;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +21,7 @@ public final class SessionSettings {
     private static final String MAX_STALENESS = "max_staleness";
     private static final String MIN_TIMESTAMP = "min_timestamp";
     private static final String STATEMENT_TIMEOUT = "statement_timeout";
+    private static final String TIME_ZONE = "timezone";
     private static final String ISOLATION = "transaction_isolation";
     private static final String READ_ONLY = "transaction_read_only";
     private static final String DEFAULT_PREFIX = "default_";
@@ -42,7 +45,7 @@ public final class SessionSettings {
             .put("client_encoding", defineFixed("UTF8", "utf-?8|unicode|sql_ascii"))
             .put("datestyle", defineFixed("ISO, MDY", "iso(, *mdy)?"))
             .put("intervalstyle", defineFixed("postgres", "postgres"))
-            .put("timezone", defineFixed("UTC", "(etc/)?(utc|gmt)|[+-]?0+(:00)?"))
+            .put(TIME_ZONE, defineMutable(SqlTimeZone.UTC.name(), ".*"))
             .put("standard_conforming_strings", defineFixed("on", "on|true"))
             .put("synchronous_commit", defineFixed("on", "on|true|off|false|local"))
             .put(DEFAULT_PREFIX + ISOLATION, defineMutable("read committed", ISOLATION_LEVEL))
@@ -58,10 +61,14 @@ public final class SessionSettings {
             .buildOrThrow();
 
     private Map<String, String> values = new HashMap<>();
+    /** The values that RESET restores, where they differ from the defaults. */
+    private Map<String, String> startupValues = Map.of();
+
     /** The values after a commit, which lack those of SET LOCAL, and after a rollback. Null until a SET. */
     private @Nullable Map<String, String> valuesAfterCommit;
 
     private @Nullable Map<String, String> valuesAfterRollback;
+    private long changeCount;
 
     /** Returns a setting's value; the name is in lower case. */
     public String getValue(String name) {
@@ -73,12 +80,29 @@ public final class SessionSettings {
                         : getSetting(name).defaultValue());
     }
 
+    /** Returns the zone in which the session reads, computes with and prints timestamptz values. */
+    public SqlTimeZone getTimeZone() {
+        String name = values.get(TIME_ZONE);
+        return name == null ? SqlTimeZone.UTC : TimeZoneNames.getSessionZone(name);
+    }
+
+    /** Returns a number that grows whenever a value may have changed. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Makes the current values those that RESET restores, as PostgreSQL does with a connection's startup parameters. */
+    public void saveStartupValues() {
+        startupValues = Map.copyOf(values);
+    }
+
     /** Sets a value, or the default if it is null, until the end of the transaction if {@code isLocal}. */
     void setValue(String name, @Nullable String value, boolean isLocal) {
         if (valuesAfterCommit == null) {
             valuesAfterCommit = new HashMap<>(values);
             valuesAfterRollback = new HashMap<>(values);
         }
+        changeCount++;
         storeValue(values, name, value);
         if (!isLocal) {
             storeValue(valuesAfterCommit, name, value);
@@ -89,6 +113,7 @@ public final class SessionSettings {
         Map<String, String> nextValues = isCommitted ? valuesAfterCommit : valuesAfterRollback;
         if (nextValues != null) {
             values = nextValues;
+            changeCount++;
         }
         valuesAfterCommit = null;
         valuesAfterRollback = null;
@@ -127,11 +152,13 @@ public final class SessionSettings {
                 Math.max(seenTimestamp, hasMinTimestamp ? Long.parseLong(minTimestamp) : 0));
     }
 
-    private static void storeValue(Map<String, String> target, String name, @Nullable String value) {
-        if (value == null && name.equals("all")) {
+    private void storeValue(Map<String, String> target, String name, @Nullable String requestedValue) {
+        if (requestedValue == null && name.equals("all")) {
             target.clear();
+            target.putAll(startupValues);
             return;
         }
+        String value = requestedValue == null ? startupValues.get(name) : requestedValue;
         Setting setting = getSetting(name);
         if (value != null && !setting.pattern().matcher(value).matches()) {
             throw LockstepException.format(
@@ -148,7 +175,9 @@ public final class SessionSettings {
         if (setting.pattern().pattern().contains(DURATION) && !value.equalsIgnoreCase(OFF)) {
             parseMillis(value);
         }
-        target.put(name, value);
+        target.put(
+                name,
+                name.equals(TIME_ZONE) ? TimeZoneNames.getSessionZone(value).name() : value);
     }
 
     /** Parses a duration such as {@code 2s}; a bare number is in milliseconds. */

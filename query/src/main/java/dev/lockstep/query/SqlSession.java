@@ -47,7 +47,7 @@ public final class SqlSession {
     public SqlSession(Backend backend, String userName) {
         this.backend = backend;
         this.userName = userName;
-        this.binder = new SessionBinder(backend, waiter, userName);
+        this.binder = new SessionBinder(backend, waiter, userName, settings);
         this.writes = new PendingWrites(backend, waiter);
     }
 

@@ -203,7 +203,7 @@ final class SqlSessionTest {
     void scopesAndValidatesSettings() {
         run("BEGIN; SET LOCAL statement_timeout = '2s'; SET application_name = 'desk'; COMMIT");
         assertThat(run("SHOW statement_timeout; SHOW application_name")).containsExactly("0", "desk");
-        assertFails("SET timezone = 'Europe/Rome'", ErrorCode.INVALID_PARAMETER_VALUE);
+        assertFails("SET timezone = 'Europe/Nowhere'", ErrorCode.INVALID_PARAMETER_VALUE);
         assertFails("SET max_staleness = '1s'; SELECT * FROM total", ErrorCode.INVALID_REQUEST);
         assertThat(run("SET max_staleness = '1s'; SET min_timestamp = 0; SELECT * FROM total"))
                 .containsExactly("60.00");

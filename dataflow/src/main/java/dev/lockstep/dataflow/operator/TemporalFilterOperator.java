@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.expression.function.ClockBounds;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -22,6 +23,9 @@ import java.util.List;
  *
  * <p>Rows that may be on any shard and cross soon, as in a sliding window over events, wait in a {@link CrossingLog},
  * which is far smaller and faster. The others are indexed one by one, so that their updates do not pile up.
+ *
+ * <p>A bound that is a handle has several crossings; see {@link ClockBounds}. Its row is stored once for each, with
+ * alternating signs.
  */
 public final class TemporalFilterOperator extends StreamOperator {
     private static final long MICROS_PER_MILLI = 1000;
@@ -70,6 +74,14 @@ public final class TemporalFilterOperator extends StreamOperator {
             rowCrossings[row] = Words.isInline(bounds[row]) ? getCrossing(bounds[row]) : timestamp;
             if (Words.isError(bounds[row])) {
                 qualifying[qualifyingCount++] = row;
+            } else if (Words.isHandle(bounds[row])) {
+                if (storeCrossings(
+                        rows,
+                        row,
+                        ClockBounds.getCrossings(
+                                bounds[row], context.getShard().store().getPool()))) {
+                    qualifying[qualifyingCount++] = row;
+                }
             } else if (bounds[row] != Words.NULL && (rowCrossings[row] > timestamp) == holdsBeforeCrossing) {
                 qualifying[qualifyingCount++] = row;
             }
@@ -91,6 +103,24 @@ public final class TemporalFilterOperator extends StreamOperator {
             }
         }
         emitCrossedRows();
+    }
+
+    /** Stores a row for each of its future crossings, and returns whether it qualifies now. */
+    private boolean storeCrossings(Batch rows, int row, long[] crossingMicros) {
+        Batch pending = new Batch(valueCount + 1);
+        long[] words = Arrays.copyOf(rows.copyRow(row), valueCount + 1);
+        boolean qualifies = holdsBeforeCrossing;
+        for (int index = 0; index < crossingMicros.length; index++) {
+            words[valueCount] = getCrossing(crossingMicros[index]);
+            if (words[valueCount] <= getTimestamp()) {
+                qualifies = !qualifies;
+            } else {
+                crossings.add(words[valueCount]);
+                pending.appendRow(words, index % 2 == 0 ? rows.getWeight(row) : -rows.getWeight(row));
+            }
+        }
+        pendingRows.addRows(pending);
+        return qualifies;
     }
 
     private void storePendingRows(Batch rows, long[] rowCrossings) {

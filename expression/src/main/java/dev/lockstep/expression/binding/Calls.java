@@ -86,7 +86,7 @@ public final class Calls {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> bindArithmetic(function, arguments);
             default -> bindOverload(function, arguments);
         };
-        return ConstantFolder.foldNode(call);
+        return SessionZones.foldWithoutZone(call);
     }
 
     /** Binds a searched CASE. A missing ELSE is a NULL literal of unknown type. */

@@ -12,7 +12,6 @@ import dev.lockstep.expression.Expression.Cast;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.expression.text.TextInput;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -155,6 +154,9 @@ public final class Coercions {
             return convert(new Parameter(parameter.index(), DataType.of(target.kind())), target);
         }
         if (operand instanceof Literal(String text, DataType source) && source.kind() == TypeKind.UNKNOWN) {
+            if (target.kind() == TypeKind.TIMESTAMPTZ) {
+                return SessionZones.parseConstant(text);
+            }
             ValuePool pool = new ValuePool();
             return new Literal(Values.toObject(TextInput.parse(text, target, pool), target, pool), target);
         }
@@ -164,7 +166,7 @@ public final class Coercions {
             return new Literal(
                     value instanceof Long integer && !target.isInteger() ? BigDecimal.valueOf(integer) : value, target);
         }
-        return ConstantFolder.foldNode(new Cast(operand, target));
+        return SessionZones.foldWithoutZone(new Cast(operand, target));
     }
 
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */

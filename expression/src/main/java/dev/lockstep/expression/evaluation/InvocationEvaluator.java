@@ -19,6 +19,8 @@ final class InvocationEvaluator implements Evaluator {
     /** The decoded operands, which each call overwrites, then the constants and the pool. */
     private final Object[] arguments;
 
+    private final long[] words;
+
     InvocationEvaluator(Invocation invocation, Evaluator[] operands, ValuePool pool) {
         this.invocation = invocation;
         this.operands = operands;
@@ -27,6 +29,7 @@ final class InvocationEvaluator implements Evaluator {
         Arrays.setAll(operandRepresentations, invocation::getOperandRepresentation);
         resultRepresentation = invocation.getResultRepresentation();
         arguments = new Object[invocation.method().getParameterCount()];
+        words = new long[operands.length];
         Arrays.fill(arguments, pool);
         for (int index = 0; index < invocation.constants().size(); index++) {
             arguments[operands.length + index] = invocation.constants().get(index);
@@ -37,22 +40,24 @@ final class InvocationEvaluator implements Evaluator {
     public long evaluate(long[] row) {
         boolean hasNullOperand = false;
         for (int index = 0; index < operands.length; index++) {
-            long word = operands[index].evaluate(row);
-            if (!invocation.strict() || !Words.isNullOrError(word)) {
-                DataType type = invocation.operands().get(index).type();
-                arguments[index] = operandRepresentations[index].decode(word, type, pool);
-            } else if (word == Words.NULL) {
-                hasNullOperand = true;
-            } else {
-                return word;
+            words[index] = operands[index].evaluate(row);
+            if (invocation.strict() && Words.isError(words[index])) {
+                return words[index];
             }
+            hasNullOperand |= invocation.strict() && words[index] == Words.NULL;
         }
         return hasNullOperand ? Words.NULL : invokeMethod();
     }
 
     private long invokeMethod() {
         try {
+            for (int index = 0; index < words.length; index++) {
+                DataType type = invocation.operands().get(index).type();
+                arguments[index] = operandRepresentations[index].decode(words[index], type, pool);
+            }
             return resultRepresentation.encode(invocation.method().invoke(null, arguments), invocation.type(), pool);
+        } catch (LockstepException failure) {
+            return Words.fromError(failure.getCode());
         } catch (ReflectiveOperationException exception) {
             if (exception.getCause() instanceof LockstepException failure) {
                 return Words.fromError(failure.getCode());

@@ -6,6 +6,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.FixedPoint;
 import java.util.List;
 
@@ -37,10 +38,11 @@ final class CastLowering {
                         ? invokeCast("keepWord", operand, target)
                         : invokeCast("convertDecimalToDouble", operand, target).withFallible(!isBounded(source));
             case BOOLEAN -> invokeCast("convertIntegerToBoolean", operand, target);
-            case DATE -> invokeCast("convertTimestampToDate", operand, target);
+            case DATE -> Invocation.create(DateTimes.class, "getDate", target, List.of(operand));
             default ->
                 source.kind() == TypeKind.DATE
-                        ? invokeCast("convertDateToTimestamp", operand, target).withFallible(true)
+                        ? Invocation.create(DateTimes.class, "getStartOfDate", target, List.of(operand))
+                                .withFallible(true)
                         : invokeCast("keepWord", operand, target);
         };
     }

@@ -8,9 +8,10 @@ import dev.lockstep.core.TextWords;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.text.TextInput;
 import dev.lockstep.expression.text.TextOutput;
-import dev.lockstep.expression.value.DateTimes;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -90,11 +91,16 @@ public final class Casts {
                 : Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE);
     }
 
-    public static long convertTimestampToDate(long epochMicros) {
-        return DateTimes.getEpochDay(epochMicros);
+    /** The cast from text to timestamptz in a zone. */
+    @SqlFunction(value = ScalarFunction.PARSE_IN_ZONE, types = "text, text -> timestamptz")
+    public static long parseInZone(long text, SqlTimeZone zone, ValuePool pool) {
+        byte[] bytes = TextWords.toUtf8(text, pool);
+        return TextInput.parse(bytes, 0, bytes.length, DataType.TIMESTAMPTZ, zone, pool);
     }
 
-    public static long convertDateToTimestamp(long epochDay) {
-        return DateTimes.toTimestamp(epochDay, 0);
+    /** The cast from timestamptz to text in a zone. */
+    @SqlFunction(value = ScalarFunction.FORMAT_IN_ZONE, types = "timestamptz, text -> text", fallible = false)
+    public static String formatInZone(long timestamp, SqlTimeZone zone, ValuePool pool) {
+        return TextOutput.format(timestamp, DataType.TIMESTAMPTZ, zone, pool);
     }
 }

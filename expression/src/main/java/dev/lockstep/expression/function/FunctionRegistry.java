@@ -8,6 +8,7 @@ import dev.lockstep.expression.ScalarFunction;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ public final class FunctionRegistry {
             StringFunctions.class,
             PatternFunctions.class,
             DateTimeTemplate.class,
+            TemplateDateTimeParser.class,
+            Casts.class,
             NumberTemplate.class);
 
     private FunctionRegistry() {}
@@ -35,13 +38,13 @@ public final class FunctionRegistry {
     }
 
     /** Returns the overload whose parameters are exactly the types of the call's arguments. */
-    static Overload getOverload(Call call) {
+    public static Overload getOverload(Call call) {
         List<TypeKind> kinds = call.arguments().stream()
                 .map(argument -> Overload.getParameterKind(argument.type()))
                 .toList();
         return getOverloads(call.function()).stream()
-                .filter(overload -> overload.parameters().equals(kinds))
-                .findFirst()
+                .filter(overload -> overload.acceptsKinds(kinds))
+                .max(Comparator.comparingInt(overload -> overload.parameters().size()))
                 .orElseThrow(() -> new IllegalArgumentException(
                         "no overload of function=%s takes types=%s".formatted(call.function(), kinds)));
     }

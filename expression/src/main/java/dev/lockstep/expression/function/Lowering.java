@@ -6,8 +6,11 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TemporalField;
 import dev.lockstep.expression.value.WordComparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +33,15 @@ public final class Lowering {
             case LEAST -> invokeComparator("selectLeast", call).asNonStrict();
             case NORMALIZE -> invokeComparator("normalize", call);
             case HASH_BUCKET -> invokeLogic("computeHashBucket", call);
+            case BOUND_FROM_DATE -> invokeClockBounds("convertDate", call);
+            case BOUND_AT_DISTANCE ->
+                invokeClockBounds(call.type().kind() == TypeKind.DATE ? "addDayDistance" : "addIntervalDistance", call)
+                        .withFallible(true);
+            case SHIFT_BOUND -> invokeClockBounds("shift", call);
+            case INVERT_MONTH_SHIFT -> invokeClockBounds("invertMonthShift", call);
+            case INVERT_TRUNCATION -> invokeClockBounds("invertTruncation", call);
+            case INVERT_TO_LOCAL -> invokeClockBounds("invertToLocal", call);
+            case INVERT_TO_UTC -> invokeClockBounds("invertToUtc", call);
             case DATE_TRUNC -> lowerFixedLengthTruncation(call).orElseGet(() -> invokeOverload(call));
             default -> FixedPointLowering.lowerCall(call).orElseGet(() -> invokeOverload(call));
         };
@@ -43,6 +55,10 @@ public final class Lowering {
         return Invocation.create(Logic.class, methodName, call.type(), call.arguments());
     }
 
+    private static Invocation invokeClockBounds(String methodName, Call call) {
+        return Invocation.create(ClockBounds.class, methodName, call.type(), call.arguments());
+    }
+
     private static Invocation invokeComparator(String methodName, Call call) {
         WordComparator comparator =
                 WordComparator.forType(call.arguments().getFirst().type());
@@ -52,7 +68,12 @@ public final class Lowering {
     private static Invocation invokeOverload(Call call) {
         Overload overload = FunctionRegistry.getOverload(call);
         boolean isFallible = overload.fallible() && !hasSafeConstants(call);
-        return new Invocation(overload.method(), call.arguments(), List.of(), call.type(), true, isFallible);
+        List<Expression> operands = new ArrayList<>(call.arguments());
+        if (overload.hasZoneParameter()
+                && operands.size() == overload.parameters().size()) {
+            operands.add(new Literal(SqlTimeZone.UTC.name(), DataType.TEXT));
+        }
+        return new Invocation(overload.method(), operands, List.of(), call.type(), true, isFallible);
     }
 
     /** Recognizes common calls whose constant arguments rule out every error, so that the optimizer may move them. */
@@ -65,9 +86,12 @@ public final class Lowering {
                         && !pattern.endsWith("\\");
             case SUBSTRING -> arguments.getLast() instanceof Literal(Long length, DataType _) && length >= 0;
             case EXTRACT, DATE_PART ->
-                arguments.getFirst() instanceof Literal(String fieldName, DataType _)
+                (call.function() == ScalarFunction.EXTRACT
+                                || arguments.get(1).type().kind() != TypeKind.DATE)
+                        && arguments.getFirst() instanceof Literal(String fieldName, DataType _)
                         && TemporalField.findByName(fieldName)
                                 .filter(field -> field == TemporalField.DAY || field.getLengthMonths() > 0)
+                                .filter(field -> call.function() == ScalarFunction.DATE_PART || !field.isMonotonic())
                                 .isPresent();
             default -> false;
         };

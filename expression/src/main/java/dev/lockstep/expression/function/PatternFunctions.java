@@ -1,66 +1,85 @@
 package dev.lockstep.expression.function;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.pattern.RegexMatcher;
+import dev.lockstep.expression.pattern.SimilarPatterns;
+import dev.lockstep.expression.pattern.StepCounter;
+import dev.lockstep.expression.text.TextInput;
 import java.util.Objects;
 
-/** LIKE and regular expressions. Neither backtracks exponentially, so no row can stall a shard. */
+/** LIKE, SIMILAR TO and regular expressions. A {@link StepCounter} bounds each call. */
 public final class PatternFunctions {
-    private static final int MAX_CACHED_PATTERN_COUNT = 1_024;
-    private static final LoadingCache<RegularExpression, Pattern> PATTERNS = Caffeine.newBuilder()
-            .maximumSize(MAX_CACHED_PATTERN_COUNT)
-            .executor(Runnable::run)
-            .build(PatternFunctions::compilePattern);
-
-    /** These escapes exist in RE2 with another meaning than in PostgreSQL. */
-    private static final Pattern DIVERGENT_ESCAPE = Pattern.compile("(?:^|[^\\\\])(?:\\\\\\\\)*\\\\[bBpPQz]");
-
-    private static final Pattern LAZY_QUANTIFIER = Pattern.compile("(?:^|[^\\\\])[*+?}]\\?");
     private static final int NO_ESCAPE = -1;
-
-    private record RegularExpression(String source, boolean ignoresCase) {}
 
     private PatternFunctions() {}
 
     @SqlFunction(ScalarFunction.LIKE)
     public static boolean isLike(String text, String pattern) {
-        return matchLike(text, pattern, '\\');
+        return matchLike(text, pattern, '\\', false);
     }
 
     @SqlFunction(ScalarFunction.LIKE)
     public static boolean isLikeWithEscape(String text, String pattern, String escape) {
-        if (StringFunctions.countCharacters(escape) > 1) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_ESCAPE_SEQUENCE, "escape=\"%s\" must be empty or one character", escape);
-        }
-        return matchLike(text, pattern, escape.isEmpty() ? NO_ESCAPE : escape.codePointAt(0));
+        return matchLike(text, pattern, parseEscape(escape), false);
     }
 
     @SqlFunction(ScalarFunction.ILIKE)
     public static boolean isLikeIgnoringCase(String text, String pattern) {
-        return isLike(Ascii.toLowerCase(text), Ascii.toLowerCase(pattern));
+        return matchLike(text, pattern, '\\', true);
     }
 
     @SqlFunction(ScalarFunction.ILIKE)
     public static boolean isLikeIgnoringCaseWithEscape(String text, String pattern, String escape) {
-        return isLikeWithEscape(Ascii.toLowerCase(text), Ascii.toLowerCase(pattern), Ascii.toLowerCase(escape));
+        return matchLike(text, pattern, parseEscape(escape), true);
     }
 
     @SqlFunction(ScalarFunction.REGEXP_LIKE)
     public static boolean containsMatch(String text, String pattern) {
-        return createMatcher(text, pattern, false).find();
+        return containsMatchWithFlags(text, pattern, "");
+    }
+
+    @SqlFunction(ScalarFunction.REGEXP_LIKE)
+    public static boolean containsMatchWithFlags(String text, String pattern, String flags) {
+        if (flags.contains("g")) {
+            throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "regexp_like does not take the flag g");
+        }
+        return new RegexMatcher(text, pattern, flags).findNext();
     }
 
     @SqlFunction(ScalarFunction.REGEXP_ILIKE)
     public static boolean containsMatchIgnoringCase(String text, String pattern) {
-        return createMatcher(text, pattern, true).find();
+        return containsMatchWithFlags(text, pattern, "i");
+    }
+
+    /** Returns the first group of the first match, or the whole match if the pattern has no group. */
+    @SqlFunction(value = ScalarFunction.SUBSTRING, types = "text, text -> text")
+    public static long extractMatch(String text, String pattern, ValuePool pool) {
+        RegexMatcher matcher = new RegexMatcher(text, pattern, "");
+        return Values.toWord(
+                matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null,
+                DataType.TEXT,
+                pool);
+    }
+
+    @SqlFunction(value = ScalarFunction.SUBSTRING, types = "text, text, text -> text")
+    public static long extractSimilar(String text, String pattern, String escape, ValuePool pool) {
+        return extractMatch(text, translateSimilarWithEscape(pattern, escape), pool);
+    }
+
+    @SqlFunction(ScalarFunction.SIMILAR_TO_ESCAPE)
+    public static String translateSimilar(String pattern) {
+        return SimilarPatterns.toRegex(pattern, '\\');
+    }
+
+    @SqlFunction(ScalarFunction.SIMILAR_TO_ESCAPE)
+    public static String translateSimilarWithEscape(String pattern, String escape) {
+        return SimilarPatterns.toRegex(pattern, parseEscape(escape));
     }
 
     @SqlFunction(ScalarFunction.REGEXP_REPLACE)
@@ -70,26 +89,31 @@ public final class PatternFunctions {
 
     @SqlFunction(ScalarFunction.REGEXP_REPLACE)
     public static String replaceMatches(String text, String pattern, String replacement, String flags) {
-        if (!flags.replace("g", "").replace("i", "").isEmpty()) {
-            throw LockstepException.format(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "regular expression flags=\"%s\": only g and i exist", flags);
-        }
-        Matcher matcher = createMatcher(text, pattern, flags.contains("i"));
+        RegexMatcher matcher = new RegexMatcher(text, pattern, flags);
+        boolean isGlobal = flags.contains("g");
         StringBuilder result = new StringBuilder();
         int copiedEnd = 0;
-        for (boolean isMatch = matcher.find(); isMatch; isMatch = flags.contains("g") && matcher.find()) {
-            if (matcher.start() < text.length() && Character.isLowSurrogate(text.charAt(matcher.start()))) {
-                continue;
-            }
-            appendReplacement(result.append(text, copiedEnd, matcher.start()), replacement, matcher);
-            StringFunctions.checkResultLength(result.length());
-            copiedEnd = matcher.end();
+        for (boolean isMatch = matcher.findNext(); isMatch; isMatch = isGlobal && matcher.findNext()) {
+            appendReplacement(result.append(text, copiedEnd, matcher.getStart()), replacement, matcher);
+            copiedEnd = matcher.getEnd();
         }
+        TextLimits.checkResultLength((long) result.length() + text.length() - copiedEnd);
         return result.append(text, copiedEnd, text.length()).toString();
     }
 
-    /** After a mismatch, only the latest {@code %} needs to absorb one more character. */
-    private static boolean matchLike(String text, String pattern, int escape) {
+    private static int parseEscape(String escape) {
+        if (StringFunctions.countCharacters(escape) > 1) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_ESCAPE_SEQUENCE,
+                    "escape=%s must be empty or one character",
+                    TextInput.quoteValue(escape));
+        }
+        return escape.isEmpty() ? NO_ESCAPE : escape.codePointAt(0);
+    }
+
+    /** After a mismatch, only the latest {@code %} needs to match one more character. */
+    private static boolean matchLike(String text, String pattern, int escape, boolean ignoresCase) {
+        StepCounter steps = new StepCounter();
         int textIndex = 0;
         int patternIndex = 0;
         int retryTextIndex = 0;
@@ -105,10 +129,16 @@ public final class PatternFunctions {
             if (symbol == '%' && !isEscaped) {
                 retryPatternIndex = ++patternIndex;
                 retryTextIndex = textIndex;
-            } else if (symbol == character || (symbol == '_' && !isEscaped)) {
+            } else if (symbol == character
+                    || (ignoresCase
+                            && character <= Ascii.MAX
+                            && Character.isLetter(character)
+                            && symbol == (character ^ ('a' - 'A')))
+                    || (symbol == '_' && !isEscaped)) {
                 patternIndex += Character.charCount(symbol);
                 textIndex += Character.charCount(character);
             } else if (retryPatternIndex >= 0) {
+                steps.addSteps((long) textIndex - retryTextIndex);
                 retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;
@@ -131,7 +161,8 @@ public final class PatternFunctions {
     }
 
     /** Expands {@code \1} to {@code \9}, {@code \&} and {@code \\}. */
-    private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+    private static void appendReplacement(StringBuilder result, String replacement, RegexMatcher matcher) {
+        matcher.getSteps().addSteps(replacement.length());
         int index = 0;
         while (index < replacement.length()) {
             char character = replacement.charAt(index++);
@@ -140,30 +171,10 @@ public final class PatternFunctions {
                     : -1;
             if (group < 0 || replacement.charAt(index++) == '\\') {
                 result.append(character);
-            } else if (group <= matcher.groupCount()) {
-                result.append(Objects.requireNonNullElse(matcher.group(group), ""));
+            } else {
+                result.append(Objects.requireNonNullElse(matcher.getGroup(group), ""));
             }
-        }
-    }
-
-    private static Matcher createMatcher(String text, String pattern, boolean ignoresCase) {
-        return PATTERNS.get(new RegularExpression(pattern, ignoresCase)).matcher(text);
-    }
-
-    private static Pattern compilePattern(RegularExpression expression) {
-        String source = expression.source();
-        if (DIVERGENT_ESCAPE.matcher(source).find()) {
-            throw LockstepException.format(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "unsupported escape in regular expression \"%s\"", source);
-        }
-        int flags = Pattern.DOTALL
-                | (expression.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0)
-                | (LAZY_QUANTIFIER.matcher(source).find() ? 0 : Pattern.LONGEST_MATCH);
-        try {
-            return Pattern.compile(source, flags);
-        } catch (PatternSyntaxException exception) {
-            throw new LockstepException(
-                    ErrorCode.INVALID_REGULAR_EXPRESSION, String.valueOf(exception.getMessage()), exception);
+            TextLimits.checkResultLength(result.length());
         }
     }
 }

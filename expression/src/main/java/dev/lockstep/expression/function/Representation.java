@@ -8,7 +8,9 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Java types in which a function's method takes and returns values. The evaluator converts through {@link #decode}
@@ -33,12 +35,14 @@ public enum Representation {
             BigDecimal.class,
             TypeKind.NUMERIC,
             "dev.lockstep.core.Values.toBigDecimal($value, $type, pool)",
-            "dev.lockstep.core.Values.fromBigDecimal($value, $type, pool)"),
+            "dev.lockstep.expression.function.Representation.encodeDecimal($value, $type, pool)"),
     INTERVAL(
             Interval.class,
             TypeKind.INTERVAL,
             "dev.lockstep.core.Interval.fromWord($value, pool)",
-            "$value.toWord(pool)");
+            "$value.toWord(pool)"),
+    /** The name of a time zone, which is never a result. */
+    ZONE(SqlTimeZone.class, TypeKind.TEXT, "dev.lockstep.expression.value.SqlTimeZone.fromWord($value, pool)", "");
 
     private final Class<?> javaType;
     private final TypeKind defaultKind;
@@ -78,6 +82,7 @@ public enum Representation {
             case WORD -> Long.valueOf(word);
             case INTEGER -> Integer.valueOf((int) word);
             case BOOLEAN -> Boolean.valueOf(word != Words.FALSE);
+            case ZONE -> SqlTimeZone.fromWord(word, pool);
             case DOUBLE, TEXT, DECIMAL, INTERVAL -> requireNonNull(Values.toObject(word, getDecodedType(type), pool));
         };
     }
@@ -85,9 +90,15 @@ public enum Representation {
     public long encode(Object value, DataType type, ValuePool pool) {
         return switch (this) {
             case WORD, INTEGER -> ((Number) value).longValue();
-            case DECIMAL -> Values.fromBigDecimal((BigDecimal) value, type, pool);
+            case DECIMAL -> encodeDecimal((BigDecimal) value, type, pool);
             case BOOLEAN, DOUBLE, TEXT, INTERVAL -> Values.toWord(value, type, pool);
+            case ZONE -> throw new IllegalArgumentException("no function returns zone=" + value);
         };
+    }
+
+    /** Encodes a numeric result, where {@code null} is SQL NULL. */
+    public static long encodeDecimal(@Nullable BigDecimal value, DataType type, ValuePool pool) {
+        return value == null ? Words.NULL : Values.fromBigDecimal(value, type, pool);
     }
 
     private static DataType getDecodedType(DataType type) {

@@ -12,6 +12,9 @@ import java.lang.annotation.Target;
  * Declares a public static method as overloads of a SQL function. The method is strict: it never sees NULL or an
  * error. Each Java parameter and result type is a {@link Representation}, and a last parameter may be the pool. The
  * method reports a runtime error by throwing {@link LockstepException} or by returning an error word.
+ *
+ * <p>A {@code SqlTimeZone} parameter after those that the signature declares receives the session's zone if the
+ * signature contains timestamptz, and otherwise UTC.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

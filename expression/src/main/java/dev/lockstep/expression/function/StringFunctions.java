@@ -3,26 +3,28 @@ package dev.lockstep.expression.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.pattern.SubstringSearch;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Functions of text. Positions count code points from 1, and only ASCII letters have case, as in C collation. */
 public final class StringFunctions {
-    /** Bounds what one function call can allocate, whatever a row holds. */
-    private static final int MAX_RESULT_LENGTH = 1 << 24;
+    /** A longer list of characters is indexed, so that no function takes time in the product of two lengths. */
+    private static final int MAX_SCANNED_LENGTH = 64;
 
     private StringFunctions() {}
 
-    @SqlFunction(value = ScalarFunction.CONCATENATE, fallible = false)
+    @SqlFunction(ScalarFunction.CONCATENATE)
     public static String concatenate(String left, String right) {
+        TextLimits.checkResultLength((long) left.length() + right.length());
         return left + right;
     }
 
@@ -84,7 +86,7 @@ public final class StringFunctions {
 
     @SqlFunction(value = ScalarFunction.STRPOS, fallible = false)
     public static int findPosition(String text, String substring) {
-        int index = text.indexOf(substring);
+        int index = new SubstringSearch(substring).findIndex(text, 0);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1;
     }
 
@@ -110,8 +112,9 @@ public final class StringFunctions {
 
     @SqlFunction(value = ScalarFunction.LTRIM, fallible = false)
     public static String trimLeadingCharacters(String text, String characters) {
+        IntUnaryOperator indexes = indexCodePoints(characters);
         int start = 0;
-        while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (start < text.length() && indexes.applyAsInt(text.codePointAt(start)) >= 0) {
             start = text.offsetByCodePoints(start, 1);
         }
         return text.substring(start);
@@ -124,8 +127,9 @@ public final class StringFunctions {
 
     @SqlFunction(value = ScalarFunction.RTRIM, fallible = false)
     public static String trimTrailingCharacters(String text, String characters) {
+        IntUnaryOperator indexes = indexCodePoints(characters);
         int end = text.length();
-        while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (end > 0 && indexes.applyAsInt(text.codePointBefore(end)) >= 0) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(0, end);
@@ -156,17 +160,28 @@ public final class StringFunctions {
         if (target.isEmpty()) {
             return text;
         }
-        long matchCount = ((long) text.length() - text.replace(target, "").length()) / target.length();
-        checkResultLength(matchCount * replacement.length());
-        return text.replace(target, replacement);
+        SubstringSearch search = new SubstringSearch(target);
+        long length = text.length() + (long) search.countOccurrences(text) * (replacement.length() - target.length());
+        TextLimits.checkResultLength(length);
+        StringBuilder result = new StringBuilder((int) length);
+        int copiedEnd = 0;
+        for (int index = search.findIndex(text, 0); index >= 0; index = search.findIndex(text, copiedEnd)) {
+            result.append(text, copiedEnd, index).append(replacement);
+            copiedEnd = index + target.length();
+        }
+        return result.append(text, copiedEnd, text.length()).toString();
     }
 
     @SqlFunction(value = ScalarFunction.TRANSLATE, fallible = false)
     public static String translateCharacters(String text, String from, String to) {
         StringBuilder result = new StringBuilder();
-        text.codePoints().mapToObj(Character::toString).forEach(character -> {
-            int position = findPosition(from, character);
-            result.append(position == 0 ? character : getSubstring(to, position, 1));
+        IntUnaryOperator indexes = indexCodePoints(from);
+        int[] replacements = to.codePoints().toArray();
+        text.codePoints().forEach(codePoint -> {
+            int index = indexes.applyAsInt(codePoint);
+            if (index < replacements.length) {
+                result.appendCodePoint(index < 0 ? codePoint : replacements[index]);
+            }
         });
         return result.toString();
     }
@@ -179,12 +194,16 @@ public final class StringFunctions {
     @SqlFunction(ScalarFunction.OVERLAY)
     public static String overlayRange(String text, String replacement, int position, int length) {
         String prefix = getSubstring(text, 1, Math.max(position, 0) - 1);
-        return prefix + replacement + sliceText(text, position - 1L + length, Integer.MAX_VALUE);
+        if ((long) position + length > Integer.MAX_VALUE) {
+            throw LockstepException.format(
+                    ErrorCode.NUMERIC_OUT_OF_RANGE, "position=%d plus length=%d is out of range", position, length);
+        }
+        return concatenate(prefix + replacement, getSuffix(text, position + length));
     }
 
     @SqlFunction(ScalarFunction.REPEAT)
     public static String repeatText(String text, int count) {
-        checkResultLength((long) text.length() * count);
+        TextLimits.checkResultLength((long) text.length() * count);
         return text.repeat(Math.max(0, count));
     }
 
@@ -198,10 +217,17 @@ public final class StringFunctions {
         if (position == 0) {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "field position must not be zero");
         }
-        List<String> fields =
-                delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
-        int index = position > 0 ? position - 1 : fields.size() + position;
-        return index >= 0 && index < fields.size() ? fields.get(index) : "";
+        SubstringSearch search = new SubstringSearch(delimiter);
+        int lastIndex = delimiter.isEmpty() ? 0 : search.countOccurrences(text);
+        int fieldIndex = position > 0 ? position - 1 : lastIndex + 1 + position;
+        if (fieldIndex < 0 || fieldIndex > lastIndex) {
+            return "";
+        }
+        int start = 0;
+        for (int index = 0; index < fieldIndex; index++) {
+            start = search.findIndex(text, start) + delimiter.length();
+        }
+        return text.substring(start, fieldIndex == lastIndex ? text.length() : search.findIndex(text, start));
     }
 
     @SqlFunction(value = ScalarFunction.ASCII, fallible = false)
@@ -229,11 +255,22 @@ public final class StringFunctions {
         }
     }
 
-    static void checkResultLength(long length) {
-        if (length > MAX_RESULT_LENGTH) {
-            throw LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED, "text length=%d exceeds the limit of %d", length, MAX_RESULT_LENGTH);
+    /** Returns the function from a code point to the number of code points before its first occurrence, or to -1. */
+    private static IntUnaryOperator indexCodePoints(String characters) {
+        if (characters.length() <= MAX_SCANNED_LENGTH) {
+            return codePoint -> {
+                int index = characters.indexOf(codePoint);
+                return index < 0 ? index : characters.codePointCount(0, index);
+            };
         }
+        int[] positions = new int[characters.codePoints().max().orElseThrow() + 1];
+        WorkBudget.chargeCurrent(positions.length);
+        for (int index = 0, position = 1; index < characters.length(); position++) {
+            int codePoint = characters.codePointAt(index);
+            positions[codePoint] = positions[codePoint] == 0 ? position : positions[codePoint];
+            index += Character.charCount(codePoint);
+        }
+        return codePoint -> codePoint < positions.length ? positions[codePoint] - 1 : -1;
     }
 
     /** Returns the code points with zero-based indexes in [start, end), of those that exist. */

@@ -4,14 +4,16 @@ import com.google.common.math.LongMath;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.Intervals;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 
-/** Arithmetic on dates, timestamps and intervals. The time zone is UTC, so both timestamp types share each method. */
+/** Arithmetic on dates, timestamps and intervals. A timestamp without a zone behaves as one in UTC. */
 public final class TemporalArithmetic {
     private static final int SECONDS_PER_DAY = 86_400;
 
@@ -21,43 +23,48 @@ public final class TemporalArithmetic {
             value = ScalarFunction.ADD,
             types = {"date, integer -> date", "integer, date -> date"})
     public static long addDays(long left, long right) {
-        return DateTimes.checkDate(left + right);
+        long sum = left + right;
+        if (sum >= DateTimes.MIN_EPOCH_DAY && sum <= DateTimes.MAX_EPOCH_DAY) {
+            return sum;
+        }
+        long date = Words.isInfinite(left) ? left : right;
+        return Words.isInfinite(date) ? date : DateTimes.checkDate(sum);
     }
 
     @SqlFunction(value = ScalarFunction.SUBTRACT, types = "date, integer -> date")
     public static long subtractDays(long date, long dayCount) {
-        return DateTimes.checkDate(date - dayCount);
+        return addDays(date, -dayCount);
     }
 
-    @SqlFunction(value = ScalarFunction.SUBTRACT, types = "date, date -> integer", fallible = false)
+    @SqlFunction(value = ScalarFunction.SUBTRACT, types = "date, date -> integer")
     public static long subtractDates(long left, long right) {
-        return left - right;
+        return requireFinite(left) - requireFinite(right);
     }
 
     @SqlFunction(
             value = ScalarFunction.ADD,
             types = {"timestamp, interval -> timestamp", "timestamptz, interval -> timestamptz"})
-    public static long addToTimestamp(long timestamp, Interval interval) {
-        return shiftTimestamp(timestamp, interval, 1);
+    public static long addToTimestamp(long timestamp, Interval interval, SqlTimeZone zone) {
+        return shiftTimestamp(timestamp, interval, 1, zone);
     }
 
     @SqlFunction(
             value = ScalarFunction.ADD,
             types = {"interval, timestamp -> timestamp", "interval, timestamptz -> timestamptz"})
-    public static long addTimestamp(Interval interval, long timestamp) {
-        return shiftTimestamp(timestamp, interval, 1);
+    public static long addTimestamp(Interval interval, long timestamp, SqlTimeZone zone) {
+        return shiftTimestamp(timestamp, interval, 1, zone);
     }
 
     @SqlFunction(
             value = ScalarFunction.SUBTRACT,
             types = {"timestamp, interval -> timestamp", "timestamptz, interval -> timestamptz"})
-    public static long subtractFromTimestamp(long timestamp, Interval interval) {
-        return shiftTimestamp(timestamp, interval, -1);
+    public static long subtractFromTimestamp(long timestamp, Interval interval, SqlTimeZone zone) {
+        return shiftTimestamp(timestamp, interval, -1, zone);
     }
 
     @SqlFunction(value = ScalarFunction.ADD, types = "date, interval -> timestamp")
     public static long addToDate(long date, Interval interval) {
-        return shiftTimestamp(DateTimes.toTimestamp(date, 0), interval, 1);
+        return shiftTimestamp(DateTimes.getStartOfDate(date), interval, 1, SqlTimeZone.UTC);
     }
 
     @SqlFunction(value = ScalarFunction.ADD, types = "interval, date -> timestamp")
@@ -67,14 +74,14 @@ public final class TemporalArithmetic {
 
     @SqlFunction(value = ScalarFunction.SUBTRACT, types = "date, interval -> timestamp")
     public static long subtractFromDate(long date, Interval interval) {
-        return shiftTimestamp(DateTimes.toTimestamp(date, 0), interval, -1);
+        return shiftTimestamp(DateTimes.getStartOfDate(date), interval, -1, SqlTimeZone.UTC);
     }
 
     @SqlFunction(
             value = ScalarFunction.SUBTRACT,
             types = {"timestamp, timestamp -> interval", "timestamptz, timestamptz -> interval"})
     public static Interval subtractTimestamps(long left, long right) {
-        return justifyHours(new Interval(0, 0, addMicros(left, -right)));
+        return justifyHours(new Interval(0, 0, addMicros(requireFinite(left), -requireFinite(right))));
     }
 
     @SqlFunction(ScalarFunction.ADD)
@@ -87,7 +94,14 @@ public final class TemporalArithmetic {
 
     @SqlFunction(ScalarFunction.SUBTRACT)
     public static Interval subtractIntervals(Interval left, Interval right) {
-        return addIntervals(left, negateInterval(right));
+        try {
+            return Intervals.create(
+                    (long) left.months() - right.months(),
+                    (long) left.days() - right.days(),
+                    Math.subtractExact(left.microseconds(), right.microseconds()));
+        } catch (ArithmeticException exception) {
+            throw Intervals.createOverflowError();
+        }
     }
 
     @SqlFunction(ScalarFunction.NEGATE)
@@ -143,10 +157,12 @@ public final class TemporalArithmetic {
     @SqlFunction(
             value = ScalarFunction.AGE,
             types = {"timestamp, timestamp -> interval", "timestamptz, timestamptz -> interval"})
-    public static Interval computeAge(long end, long start) {
-        LocalDate earlier = DateTimes.toLocalDate(Math.min(start, end));
-        LocalDate later = DateTimes.toLocalDate(Math.max(start, end));
-        long micros = DateTimes.getMicrosOfDay(Math.max(start, end)) - DateTimes.getMicrosOfDay(Math.min(start, end));
+    public static Interval computeAge(long end, long start, SqlTimeZone zone) {
+        long earlierTime = zone.toLocal(requireFinite(Math.min(start, end)));
+        long laterTime = zone.toLocal(requireFinite(Math.max(start, end)));
+        LocalDate earlier = DateTimes.toLocalDate(earlierTime);
+        LocalDate later = DateTimes.toLocalDate(laterTime);
+        long micros = DateTimes.getMicrosOfDay(laterTime) - DateTimes.getMicrosOfDay(earlierTime);
         long days = later.getDayOfMonth() - earlier.getDayOfMonth() + DateTimes.getEpochDay(micros);
         long months = ChronoUnit.MONTHS.between(earlier.withDayOfMonth(1), later.withDayOfMonth(1));
         if (days < 0) {
@@ -162,12 +178,18 @@ public final class TemporalArithmetic {
             types = {"interval, timestamp, timestamp -> timestamp", "interval, timestamptz, timestamptz -> timestamptz"
             })
     public static long binTimestamp(Interval stride, long timestamp, long origin) {
+        if (Words.isInfinite(timestamp)) {
+            return timestamp;
+        }
+        requireFinite(origin);
         if (stride.months() != 0) {
             throw new LockstepException(
                     ErrorCode.FEATURE_NOT_SUPPORTED, "timestamps cannot be binned into intervals containing months");
         }
-        long strideMicros =
-                addMicros(LongMath.saturatedMultiply(stride.days(), DateTimes.MICROS_PER_DAY), stride.microseconds());
+        if (Math.abs((long) stride.days()) > Long.MAX_VALUE / DateTimes.MICROS_PER_DAY) {
+            throw Intervals.createOverflowError();
+        }
+        long strideMicros = addMicros(stride.days() * DateTimes.MICROS_PER_DAY, stride.microseconds());
         if (strideMicros <= 0) {
             throw new LockstepException(ErrorCode.DATETIME_OUT_OF_RANGE, "stride must be greater than zero");
         }
@@ -175,14 +197,32 @@ public final class TemporalArithmetic {
                 LongMath.saturatedSubtract(timestamp, Math.floorMod(addMicros(timestamp, -origin), strideMicros)));
     }
 
-    private static long shiftTimestamp(long timestamp, Interval interval, int sign) {
+    /** Returns the word of a date or timestamp that is an operand of a subtraction. */
+    static long requireFinite(long word) {
+        if (Words.isInfinite(word)) {
+            throw new LockstepException(
+                    ErrorCode.DATETIME_OUT_OF_RANGE, "cannot subtract infinite dates or timestamps");
+        }
+        return word;
+    }
+
+    /** Adds months and then days to the local time, and the microseconds to the instant. */
+    private static long shiftTimestamp(long timestamp, Interval interval, int sign, SqlTimeZone zone) {
+        if (Words.isInfinite(timestamp)) {
+            return timestamp;
+        }
         long result = timestamp;
         if (interval.months() != 0) {
-            result = DateTimes.toTimestamp(
-                    DateTimes.toLocalDateTime(result).plusMonths((long) sign * interval.months()));
+            long local = zone.toLocal(result);
+            long epochDay = DateTimes.toLocalDate(local)
+                    .plusMonths((long) sign * interval.months())
+                    .toEpochDay();
+            result = zone.toUtc(DateTimes.toLocalTime(epochDay, DateTimes.getMicrosOfDay(local)));
         }
         if (interval.days() != 0) {
-            result = DateTimes.toTimestamp((long) sign * interval.days(), result);
+            long local = zone.toLocal(result);
+            long epochDay = DateTimes.getEpochDay(local) + (long) sign * interval.days();
+            result = zone.toUtc(DateTimes.toLocalTime(epochDay, DateTimes.getMicrosOfDay(local)));
         }
         return DateTimes.checkTimestamp(
                 sign > 0
@@ -196,10 +236,14 @@ public final class TemporalArithmetic {
         double carriedSeconds = roundToMillionths((days % 1 + carriedDays - (long) carriedDays) * SECONDS_PER_DAY);
         long wholeDays = (long) (carriedSeconds / SECONDS_PER_DAY);
         double totalMicros = Math.rint(micros + (carriedSeconds % SECONDS_PER_DAY) * DateTimes.MICROS_PER_SECOND);
-        if (!(Math.abs(totalMicros) < 0x1p63 && Math.abs(days) < 0x1p31)) {
+        if (!(totalMicros >= -0x1p63 && totalMicros < 0x1p63 && fitsInteger(months) && fitsInteger(days))) {
             throw Intervals.createOverflowError();
         }
         return Intervals.create((long) months, (long) days + (long) carriedDays + wholeDays, (long) totalMicros);
+    }
+
+    private static boolean fitsInteger(double value) {
+        return value >= Integer.MIN_VALUE && value <= Integer.MAX_VALUE;
     }
 
     private static double roundToMillionths(double value) {

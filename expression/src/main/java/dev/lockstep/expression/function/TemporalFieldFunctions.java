@@ -1,15 +1,20 @@
 package dev.lockstep.expression.function;
 
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.DateTimes;
+import dev.lockstep.expression.value.Decimals;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TemporalField;
-import dev.lockstep.expression.value.TimeZones;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
+import org.jspecify.annotations.Nullable;
 
 /** Truncates dates, timestamps and intervals to a field, and extracts their fields. */
 public final class TemporalFieldFunctions {
@@ -21,19 +26,41 @@ public final class TemporalFieldFunctions {
 
     /** The specialization of {@code date_trunc} for a constant unit of fixed length. */
     public static long floorToMultiple(long timestamp, long unitMicros) {
-        return timestamp - Math.floorMod(timestamp, unitMicros);
+        return Words.isInfinite(timestamp) ? timestamp : timestamp - Math.floorMod(timestamp, unitMicros);
+    }
+
+    @SqlFunction(
+            value = ScalarFunction.ISFINITE,
+            types = {"date -> boolean", "timestamp -> boolean", "timestamptz -> boolean"},
+            fallible = false)
+    public static boolean isFinite(long word) {
+        return !Words.isInfinite(word);
     }
 
     @SqlFunction(
             value = ScalarFunction.DATE_TRUNC,
-            types = {"text, timestamp -> timestamp", "text, timestamptz -> timestamptz"})
-    public static long truncateTimestamp(String unitName, long timestamp) {
-        TemporalField unit = TemporalField.getUnitByName(unitName);
-        if (unit.getFixedLengthMicros() > 0) {
-            return floorToMultiple(timestamp, unit.getFixedLengthMicros());
+            types = {
+                "text, timestamp -> timestamp",
+                "text, timestamptz -> timestamptz",
+                "text, timestamptz, text -> timestamptz"
+            })
+    public static long truncateTimestamp(String unitName, long timestamp, SqlTimeZone zone) {
+        if (Words.isInfinite(timestamp)) {
+            return timestamp;
         }
-        LocalDate date = DateTimes.toLocalDate(timestamp);
-        LocalDate start = switch (unit) {
+        TemporalField unit = TemporalField.getUnitByName(unitName);
+        long local = zone.toLocal(timestamp);
+        if (unit.compareTo(TemporalField.DAY) < 0) {
+            return DateTimes.checkTimestamp(timestamp - Math.floorMod(local, unit.getFixedLengthMicros()));
+        }
+        return zone.toUtc(DateTimes.toLocalTime(
+                truncateDate(unit, DateTimes.toLocalDate(local)).toEpochDay(), 0));
+    }
+
+    /** Returns the first day of the {@code unit} that contains {@code date}. */
+    static LocalDate truncateDate(TemporalField unit, LocalDate date) {
+        return switch (unit) {
+            case DAY -> date;
             case WEEK -> date.with(DayOfWeek.MONDAY);
             case MONTH -> date.withDayOfMonth(1);
             case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
@@ -43,17 +70,6 @@ public final class TemporalFieldFunctions {
             case MILLENNIUM -> LocalDate.ofYearDay((int) floorToMultiple(date.getYear() - 1L, 1_000) + 1, 1);
             default -> throw unit.createUnsupportedError("timestamp");
         };
-        return DateTimes.toTimestamp(start.toEpochDay(), 0);
-    }
-
-    @SqlFunction(value = ScalarFunction.DATE_TRUNC, types = "text, timestamptz, text -> timestamptz")
-    public static long truncateInZone(String unitName, long timestamp, String zoneName) {
-        ZoneId zone = TimeZones.getZone(zoneName);
-        long local = TimeZones.toLocal(timestamp, zone);
-        long truncated = truncateTimestamp(unitName, local);
-        long unitMicros = TemporalField.getUnitByName(unitName).getFixedLengthMicros();
-        boolean keepsOffset = unitMicros > 0 && unitMicros < DateTimes.MICROS_PER_DAY;
-        return keepsOffset ? timestamp - (local - truncated) : TimeZones.toUtc(truncated, zone);
     }
 
     @SqlFunction(ScalarFunction.DATE_TRUNC)
@@ -70,25 +86,25 @@ public final class TemporalFieldFunctions {
     }
 
     @SqlFunction(value = ScalarFunction.EXTRACT, types = "text, date -> numeric")
-    public static BigDecimal extractFromDate(String fieldName, long date) {
+    public static @Nullable BigDecimal extractFromDate(String fieldName, long date) {
         TemporalField field = TemporalField.getByName(fieldName);
-        return BigDecimal.valueOf(
-                field == TemporalField.EPOCH
-                        ? date * SECONDS_PER_DAY
-                        : getDateField(field, LocalDate.ofEpochDay(date)));
+        long finiteDate = Words.isInfinite(date) ? 0 : date;
+        long value = field == TemporalField.EPOCH
+                ? finiteDate * SECONDS_PER_DAY
+                : getDateField(field, LocalDate.ofEpochDay(finiteDate));
+        return Words.isInfinite(date) ? extractFromInfinity(field) : BigDecimal.valueOf(value);
     }
 
-    @SqlFunction(
-            value = ScalarFunction.EXTRACT,
-            types = {"text, timestamp -> numeric", "text, timestamptz -> numeric"})
-    public static BigDecimal extractFromTimestamp(String fieldName, long timestamp) {
+    @SqlFunction(value = ScalarFunction.EXTRACT, types = "text, timestamp -> numeric")
+    public static @Nullable BigDecimal extractFromTimestamp(String fieldName, long timestamp) {
         TemporalField field = TemporalField.getByName(fieldName);
-        return switch (field) {
-            case EPOCH -> BigDecimal.valueOf(timestamp, SECOND_SCALE);
-            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR ->
-                getTimeField(field, DateTimes.getMicrosOfDay(timestamp));
-            default -> BigDecimal.valueOf(getDateField(field, DateTimes.toLocalDate(timestamp)));
-        };
+        return Words.isInfinite(timestamp) ? extractFromInfinity(field) : getLocalField(field, timestamp);
+    }
+
+    @SqlFunction(value = ScalarFunction.EXTRACT, types = "text, timestamptz -> numeric")
+    public static @Nullable BigDecimal extractInZone(String fieldName, long timestamp, SqlTimeZone zone) {
+        TemporalField field = TemporalField.getByName(fieldName);
+        return Words.isInfinite(timestamp) ? extractFromInfinity(field) : getZonedField(field, timestamp, zone);
     }
 
     @SqlFunction(ScalarFunction.EXTRACT)
@@ -110,16 +126,89 @@ public final class TemporalFieldFunctions {
         };
     }
 
-    @SqlFunction(
-            value = ScalarFunction.DATE_PART,
-            types = {"text, timestamp -> double", "text, timestamptz -> double"})
-    public static double getTimestampPart(String fieldName, long timestamp) {
-        return extractFromTimestamp(fieldName, timestamp).doubleValue();
+    @SqlFunction(value = ScalarFunction.DATE_PART, types = "text, date -> double")
+    public static long getDatePart(String fieldName, long date) {
+        return getTimestampPart(fieldName, DateTimes.getStartOfDate(date));
     }
 
-    @SqlFunction(ScalarFunction.DATE_PART)
-    public static double getIntervalPart(String fieldName, Interval interval) {
-        return extractFromInterval(fieldName, interval).doubleValue();
+    @SqlFunction(value = ScalarFunction.DATE_PART, types = "text, timestamp -> double")
+    public static long getTimestampPart(String fieldName, long timestamp) {
+        TemporalField field = TemporalField.getByName(fieldName);
+        return Words.isInfinite(timestamp)
+                ? getPartOfInfinity(field, timestamp)
+                : convertToDouble(field, getLocalField(field, timestamp));
+    }
+
+    @SqlFunction(value = ScalarFunction.DATE_PART, types = "text, timestamptz -> double")
+    public static long getPartInZone(String fieldName, long timestamp, SqlTimeZone zone) {
+        TemporalField field = TemporalField.getByName(fieldName);
+        return Words.isInfinite(timestamp)
+                ? getPartOfInfinity(field, timestamp)
+                : convertToDouble(field, getZonedField(field, timestamp, zone));
+    }
+
+    @SqlFunction(value = ScalarFunction.DATE_PART, types = "text, interval -> double")
+    public static long getIntervalPart(String fieldName, Interval interval) {
+        TemporalField field = TemporalField.getByName(fieldName);
+        if (field != TemporalField.EPOCH) {
+            return convertToDouble(field, extractFromInterval(fieldName, interval));
+        }
+        int years = interval.months() / DateTimes.MONTHS_PER_YEAR;
+        return Words.fromDouble(interval.microseconds() / 1e6
+                + (double) SECONDS_PER_JULIAN_YEAR * years
+                + (double) DateTimes.DAYS_PER_MONTH * SECONDS_PER_DAY * (interval.months() % DateTimes.MONTHS_PER_YEAR)
+                + (double) SECONDS_PER_DAY * interval.days());
+    }
+
+    /** Returns the word of a field as a double, with the intermediate roundings of PostgreSQL's {@code date_part}. */
+    private static long convertToDouble(TemporalField field, BigDecimal value) {
+        long micros = value.unscaledValue().longValue();
+        long wholeSeconds = micros / DateTimes.MICROS_PER_SECOND;
+        long fractionMicros = micros % DateTimes.MICROS_PER_SECOND;
+        return Words.fromDouble(
+                switch (field) {
+                    case SECOND -> wholeSeconds + fractionMicros / 1e6;
+                    case MILLISECOND -> wholeSeconds * 1e3 + fractionMicros / 1e3;
+                    case EPOCH -> micros / 1e6;
+                    default -> value.doubleValue();
+                });
+    }
+
+    private static @Nullable BigDecimal extractFromInfinity(TemporalField field) {
+        if (field.isMonotonic()) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "field=%s of an infinite date or timestamp is an infinite numeric, which is not supported; use date_part",
+                    field);
+        }
+        return null;
+    }
+
+    private static long getPartOfInfinity(TemporalField field, long timestamp) {
+        return field.isMonotonic() ? Words.fromDouble(timestamp * Double.POSITIVE_INFINITY) : Words.NULL;
+    }
+
+    private static BigDecimal getZonedField(TemporalField field, long timestamp, SqlTimeZone zone) {
+        long offsetMicros = zone.getOffsetMicros(timestamp);
+        return switch (field) {
+            case EPOCH -> getLocalField(field, timestamp);
+            case TIMEZONE -> BigDecimal.valueOf(offsetMicros / DateTimes.MICROS_PER_SECOND);
+            case TIMEZONE_HOUR -> getTimeField(TemporalField.HOUR, offsetMicros);
+            case TIMEZONE_MINUTE -> getTimeField(TemporalField.MINUTE, offsetMicros);
+            default -> getLocalField(field, timestamp + offsetMicros);
+        };
+    }
+
+    private static BigDecimal getLocalField(TemporalField field, long timestamp) {
+        long microsOfDay = DateTimes.getMicrosOfDay(timestamp);
+        return switch (field) {
+            case EPOCH -> BigDecimal.valueOf(timestamp, SECOND_SCALE);
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> getTimeField(field, microsOfDay);
+            case JULIAN ->
+                Decimals.divide(BigDecimal.valueOf(microsOfDay), BigDecimal.valueOf(DateTimes.MICROS_PER_DAY))
+                        .add(BigDecimal.valueOf(getDateField(field, DateTimes.toLocalDate(timestamp))));
+            default -> BigDecimal.valueOf(getDateField(field, DateTimes.toLocalDate(timestamp)));
+        };
     }
 
     private static BigDecimal getTimeField(TemporalField field, long micros) {
@@ -146,6 +235,7 @@ public final class TemporalFieldFunctions {
             case DOW -> date.getDayOfWeek().getValue() % 7;
             case ISODOW -> date.getDayOfWeek().getValue();
             case DOY -> date.getDayOfYear();
+            case JULIAN -> date.getLong(JulianFields.JULIAN_DAY);
             case ISOYEAR -> skipZero(date.get(IsoFields.WEEK_BASED_YEAR));
             default -> throw field.createUnsupportedError("date");
         };

@@ -4,11 +4,11 @@ import com.google.common.base.Ascii;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.DateTimes;
-import dev.lockstep.expression.value.TimeZones;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
 import java.time.Month;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,14 +21,15 @@ final class DateTimeParser {
     private static final String DATE = "(?<compact>\\d{8})"
             + "|(?<first>\\d{1,7}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(?<second>\\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?"
             + "[-/., ]+(?<third>\\d{1,7})";
-    private static final String TIME = "(?<hour>\\d{1,2})(?<colon>:?)(?<minute>(?<=:)\\d\\d?|\\d\\d)"
-            + "(?:\\k<colon>(?<seconds>\\d\\d?(?:\\.\\d*)?))? *(?<meridiem>[ap]m)?";
-    private static final String ZONE = "(?<sign>[-+])(?<offsetHours>\\d\\d?)(?::?(?<offsetMinutes>\\d\\d))?"
-            + "(?::(?<offsetSeconds>\\d\\d))?|(?!bc|ad)(?<zone>[a-z][a-z_/-]*)";
+    private static final String TIME = "(?<hour>\\d\\d?(?=:)|\\d\\d)(?<colon>:?)(?<minute>(?<=:)\\d\\d?|\\d\\d)"
+            + "(?:\\k<colon>(?<seconds>(?:(?<=:)\\d\\d?|\\d\\d)(?:\\.\\d*)?))? *(?<meridiem>[ap]m(?![a-z]))?";
+    private static final String ZONE =
+            "(?<sign>[-+]) *(?<offsetHours>\\d\\d?)(?::?(?<offsetMinutes>(?<=:)\\d\\d?|\\d\\d))?"
+                    + "(?::(?<offsetSeconds>\\d\\d))?|(?!(?:bc|ad)$)(?<zone>[a-z][-+:\\w/]*)";
+    private static final Pattern RELATIVE_TIME = Pattern.compile("(?:now|today|tomorrow|yesterday)\\b.*");
     private static final Pattern DATE_TIME = Pattern.compile("(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?(?:" + DATE
             + ")(?: (?<dateEra>bc))?(?:(?:t|,? +)" + TIME + ")? *(?:" + ZONE + ")? *(?<era>bc|ad)?");
     private static final int MAX_TEXT_LENGTH = 128;
-    static final int MAX_OFFSET_HOURS = 15;
 
     private final String text;
     private final DataType type;
@@ -39,21 +40,31 @@ final class DateTimeParser {
         this.type = type;
         String normalized = Ascii.toLowerCase(text.strip());
         fields = DATE_TIME.matcher(normalized.equals("epoch") ? "1970-01-01" : normalized);
-        if (normalized.length() > MAX_TEXT_LENGTH || !fields.matches()) {
+        if (RELATIVE_TIME.matcher(normalized).matches()) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the relative time %s is not supported; use now() or current_date",
+                    TextInput.quoteValue(text));
+        } else if (normalized.length() > MAX_TEXT_LENGTH || !fields.matches()) {
             throw createSyntaxError();
         }
     }
 
     /** Returns the word of a date, timestamp or timestamptz. Only a timestamptz applies the offset. */
-    static long parse(String text, DataType type) {
+    static long parse(String text, DataType type, SqlTimeZone defaultZone) {
+        if (Ascii.equalsIgnoreCase(text.strip(), "infinity")) {
+            return Words.INFINITY;
+        } else if (Ascii.equalsIgnoreCase(text.strip(), "-infinity")) {
+            return Words.NEGATIVE_INFINITY;
+        }
         DateTimeParser parser = new DateTimeParser(text, type);
         long epochDay = parser.parseDate();
         long microsOfDay = parser.parseTime();
-        ZoneId zone = parser.parseZone();
+        SqlTimeZone zone = parser.parseZone(defaultZone);
         return switch (type.kind()) {
             case DATE -> epochDay;
             case TIMESTAMP -> DateTimes.toTimestamp(epochDay, microsOfDay);
-            default -> TimeZones.toUtc(DateTimes.toTimestamp(epochDay, microsOfDay), zone);
+            default -> zone.toUtc(DateTimes.toLocalTime(epochDay, microsOfDay));
         };
     }
 
@@ -78,7 +89,7 @@ final class DateTimeParser {
         int secondNumber = Integer.parseInt(second);
         if (third.length() <= 2 || (firstNumber != secondNumber && Math.max(firstNumber, secondNumber) <= 12)) {
             throw new LockstepException(
-                    ErrorCode.INVALID_DATETIME_FORMAT,
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
                     "the order of day, month and year in \"%s\" is ambiguous; write YYYY-MM-DD".formatted(text));
         }
         return firstNumber > 12 ? toEpochDay(third, second, first) : toEpochDay(third, first, second);
@@ -89,9 +100,10 @@ final class DateTimeParser {
             throw createSyntaxError();
         }
         int year = Integer.parseInt(yearText);
-        if (fields.group("dateEra") != null || "bc".equals(fields.group("era"))) {
+        boolean isBeforeCommonEra = fields.group("dateEra") != null || "bc".equals(fields.group("era"));
+        if (isBeforeCommonEra && year != 0) {
             year = 1 - year;
-        } else if (yearText.length() <= 2) {
+        } else if (!isBeforeCommonEra && yearText.length() <= 2) {
             year += year < 70 ? 2000 : 1900;
         } else if (year == 0) {
             throw new LockstepException(
@@ -116,7 +128,8 @@ final class DateTimeParser {
         String meridiem = fields.group("meridiem");
         if (meridiem != null) {
             if (hour > 12) {
-                throw createSyntaxError();
+                throw LockstepException.format(
+                        ErrorCode.DATETIME_OUT_OF_RANGE, "hour=%d is out of range for the 12-hour clock", hour);
             }
             hour = hour % 12 + (meridiem.equals("pm") ? 12 : 0);
         }
@@ -125,18 +138,16 @@ final class DateTimeParser {
         return DateTimes.toMicrosOfDay(hour, parseOptionalField("minute"), (long) Math.rint(secondMicros));
     }
 
-    private ZoneId parseZone() {
-        if (fields.group("zone") != null) {
-            return TimeZones.getZone(fields.group("zone"));
+    private SqlTimeZone parseZone(SqlTimeZone defaultZone) {
+        if (fields.group("sign") == null) {
+            return fields.group("zone") == null ? defaultZone : TimeZoneNames.getZone(fields.group("zone"));
         }
-        int hours = parseOptionalField("offsetHours");
-        int minutes = parseOptionalField("offsetMinutes");
-        int seconds = parseOptionalField("offsetSeconds");
-        if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
-            throw createSyntaxError();
-        }
-        int sign = "-".equals(fields.group("sign")) ? -1 : 1;
-        return ZoneOffset.ofHoursMinutesSeconds(sign * hours, sign * minutes, sign * seconds);
+        long seconds = DateTimes.toOffsetMicros(
+                        parseOptionalField("offsetHours"),
+                        parseOptionalField("offsetMinutes"),
+                        parseOptionalField("offsetSeconds"))
+                / DateTimes.MICROS_PER_SECOND;
+        return TimeZoneNames.getFixedZone(fields.group("sign").equals("-") ? -seconds : seconds);
     }
 
     private int parseOptionalField(String name) {

@@ -5,6 +5,8 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.FixedPoint;
+import dev.lockstep.expression.value.SqlTimeZone;
+import org.jspecify.annotations.Nullable;
 
 /** The fast path for {@code YYYY-MM-DD[( |T)HH:MM:SS[.ffffff][Z|(+|-)HH[:MM]]]}. */
 final class IsoDateTimeParser {
@@ -16,7 +18,7 @@ final class IsoDateTimeParser {
     private IsoDateTimeParser() {}
 
     /** Returns the word, or NULL if the text has another form. */
-    static long tryParse(byte[] bytes, int offset, int length, DataType type) {
+    static long tryParse(byte[] bytes, int offset, int length, DataType type, SqlTimeZone zone) {
         if (length < DATE_LENGTH || bytes[offset + 4] != '-' || bytes[offset + 7] != '-') {
             return Words.NULL;
         }
@@ -30,14 +32,18 @@ final class IsoDateTimeParser {
         if (type.kind() == TypeKind.DATE) {
             return length == DATE_LENGTH ? epochDay : Words.NULL;
         }
-        if (length < DATE_TIME_LENGTH) {
-            return length == DATE_LENGTH ? epochDay * DateTimes.MICROS_PER_DAY : Words.NULL;
+        SqlTimeZone defaultZone = type.kind() == TypeKind.TIMESTAMPTZ ? zone : null;
+        long midnight = epochDay * DateTimes.MICROS_PER_DAY;
+        if (length == DATE_LENGTH) {
+            return defaultZone == null ? midnight : defaultZone.toUtc(midnight);
         }
-        long micros = tryParseTime(bytes, offset + DATE_LENGTH, offset + length, type.kind() == TypeKind.TIMESTAMPTZ);
-        return micros == Words.NULL ? Words.NULL : epochDay * DateTimes.MICROS_PER_DAY + micros;
+        return length < DATE_TIME_LENGTH
+                ? Words.NULL
+                : tryAddTime(midnight, bytes, offset + DATE_LENGTH, offset + length, defaultZone);
     }
 
-    private static long tryParseTime(byte[] bytes, int start, int end, boolean appliesOffset) {
+    /** {@code defaultZone} is null for a timestamp without a zone, which ignores a written offset. */
+    private static long tryAddTime(long midnight, byte[] bytes, int start, int end, @Nullable SqlTimeZone defaultZone) {
         int hour = parseDigits(bytes, start + 1, 2);
         int minute = parseDigits(bytes, start + 4, 2);
         int second = parseDigits(bytes, start + 7, 2);
@@ -62,7 +68,11 @@ final class IsoDateTimeParser {
         if (offsetMicros == Words.NULL) {
             return Words.NULL;
         }
-        return DateTimes.toMicrosOfDay(hour, minute, secondMicros) - (appliesOffset ? offsetMicros : 0);
+        long local = midnight + DateTimes.toMicrosOfDay(hour, minute, secondMicros);
+        if (defaultZone == null) {
+            return local;
+        }
+        return index == end ? defaultZone.toUtc(local) : local - offsetMicros;
     }
 
     private static long tryParseOffset(byte[] bytes, int offset, int length) {
@@ -75,10 +85,10 @@ final class IsoDateTimeParser {
         }
         int hours = parseDigits(bytes, offset + 1, 2);
         int minutes = hasMinutes ? parseDigits(bytes, offset + 4, 2) : 0;
-        if ((hours | minutes) < 0 || hours > DateTimeParser.MAX_OFFSET_HOURS || minutes > 59) {
+        if ((hours | minutes) < 0) {
             return Words.NULL;
         }
-        long micros = hours * DateTimes.MICROS_PER_HOUR + minutes * DateTimes.MICROS_PER_MINUTE;
+        long micros = DateTimes.toOffsetMicros(hours, minutes, 0);
         return bytes[offset] == '-' ? -micros : micros;
     }
 

@@ -7,6 +7,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,17 +21,22 @@ public final class JsonOutput {
 
     /** Appends one row of {@code batch} as an array in column order. */
     public static void writeRow(Batch batch, int rowIndex, List<Column> columns, ValuePool pool, ByteWriter writer) {
+        writeRow(batch, rowIndex, columns, SqlTimeZone.UTC, pool, writer);
+    }
+
+    public static void writeRow(
+            Batch batch, int rowIndex, List<Column> columns, SqlTimeZone zone, ValuePool pool, ByteWriter writer) {
         writer.writeByte('[');
         for (int index = 0; index < columns.size(); index++) {
             if (index > 0) {
                 writer.writeByte(',');
             }
-            writeValue(batch.getWord(index, rowIndex), columns.get(index).type(), pool, writer);
+            writeValue(batch.getWord(index, rowIndex), columns.get(index).type(), zone, pool, writer);
         }
         writer.writeByte(']');
     }
 
-    public static void writeValue(long word, DataType type, ValuePool pool, ByteWriter writer) {
+    private static void writeValue(long word, DataType type, SqlTimeZone zone, ValuePool pool, ByteWriter writer) {
         if (word == Words.NULL) {
             TextOutput.writeAscii("null", writer);
         } else if (type.kind() == TypeKind.BOOLEAN) {
@@ -39,7 +45,7 @@ public final class JsonOutput {
             TextOutput.write(word, type, pool, writer);
         } else {
             int start = writer.writeByte('"').getSize();
-            TextOutput.writeIso(word, type, pool, writer);
+            TextOutput.writeIso(word, type, zone, pool, writer);
             if (type.isText()) {
                 escapeSuffix(start, writer);
             }

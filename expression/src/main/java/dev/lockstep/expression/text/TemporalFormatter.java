@@ -3,7 +3,9 @@ package dev.lockstep.expression.text;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Interval;
 import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.DateTimes;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
@@ -14,20 +16,36 @@ final class TemporalFormatter {
 
     private TemporalFormatter() {}
 
-    static void writePostgres(long word, TypeKind kind, ByteWriter writer) {
-        boolean isBeforeCommonEra = writeDateTime(word, kind, ' ', writer);
-        if (kind == TypeKind.TIMESTAMPTZ) {
-            writer.writeByte('+').writeByte('0').writeByte('0');
+    static void writePostgres(long word, TypeKind kind, SqlTimeZone zone, ByteWriter writer) {
+        writeValue(word, kind, ' ', zone, writer);
+    }
+
+    static void writeIso(long word, TypeKind kind, SqlTimeZone zone, ByteWriter writer) {
+        writeValue(word, kind, 'T', zone, writer);
+    }
+
+    private static void writeValue(long word, TypeKind kind, char separator, SqlTimeZone zone, ByteWriter writer) {
+        if (Words.isInfinite(word)) {
+            TextOutput.writeAscii(word == Words.INFINITY ? "infinity" : "-infinity", writer);
+            return;
+        }
+        long offsetMicros = kind == TypeKind.TIMESTAMPTZ ? zone.getOffsetMicros(word) : 0;
+        boolean isBeforeCommonEra = writeDateTime(word + offsetMicros, kind, separator, writer);
+        if (kind == TypeKind.TIMESTAMPTZ && separator == 'T' && zone.isUtc()) {
+            writer.writeByte('Z');
+        } else if (kind == TypeKind.TIMESTAMPTZ) {
+            writeOffset(offsetMicros, separator == 'T', writer);
         }
         writeEra(isBeforeCommonEra, writer);
     }
 
-    static void writeIso(long word, TypeKind kind, ByteWriter writer) {
-        boolean isBeforeCommonEra = writeDateTime(word, kind, 'T', writer);
-        if (kind == TypeKind.TIMESTAMPTZ) {
-            writer.writeByte('Z');
+    /** Writes a sign and {@code HH[:MM[:SS]]}. */
+    private static void writeOffset(long offsetMicros, boolean requiresMinutes, ByteWriter writer) {
+        writeTime(offsetMicros, writer.writeByte(offsetMicros < 0 ? '-' : '+'));
+        if (offsetMicros % DateTimes.MICROS_PER_MINUTE == 0) {
+            boolean omitsMinutes = !requiresMinutes && offsetMicros % DateTimes.MICROS_PER_HOUR == 0;
+            writer.setSize(writer.getSize() - (omitsMinutes ? ":MM:SS" : ":SS").length());
         }
-        writeEra(isBeforeCommonEra, writer);
     }
 
     static void writePostgres(Interval interval, ByteWriter writer) {

@@ -10,6 +10,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -31,17 +32,24 @@ public final class TextInput {
         return parse(bytes, 0, bytes.length, type, pool);
     }
 
-    /** Parses UTF-8 bytes. */
+    /** Parses UTF-8 bytes. A timestamptz without a zone is in UTC. */
     public static long parse(byte[] bytes, int offset, int length, DataType type, ValuePool pool) {
+        return parse(bytes, offset, length, type, SqlTimeZone.UTC, pool);
+    }
+
+    /** Parses UTF-8 bytes. A timestamptz without a zone is in {@code zone}. */
+    public static long parse(byte[] bytes, int offset, int length, DataType type, SqlTimeZone zone, ValuePool pool) {
         if (type.isText()) {
             return parseText(bytes, offset, length, type, pool);
         }
         long word = switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC -> NumberParser.tryParsePlain(bytes, offset, length, type, pool);
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> IsoDateTimeParser.tryParse(bytes, offset, length, type);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> IsoDateTimeParser.tryParse(bytes, offset, length, type, zone);
             default -> Words.NULL;
         };
-        return Words.isNullOrError(word) ? parseGeneral(new String(bytes, offset, length, UTF_8), type, pool) : word;
+        return Words.isNullOrError(word)
+                ? parseGeneral(new String(bytes, offset, length, UTF_8), type, zone, pool)
+                : word;
     }
 
     /** Returns the text word if it fits {@code maxLength} characters. Like PostgreSQL, it drops excess spaces. */
@@ -69,16 +77,17 @@ public final class TextInput {
                 code, "invalid input syntax for type %s: %s", type.kind().getSqlName(), quoteValue(text));
     }
 
-    static String quoteValue(String text) {
+    /** Quotes a value for a message, and truncates a long one. */
+    public static String quoteValue(String text) {
         return '"' + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...").replace("\0", "\\0") + '"';
     }
 
-    private static long parseGeneral(String text, DataType type, ValuePool pool) {
+    private static long parseGeneral(String text, DataType type, SqlTimeZone zone, ValuePool pool) {
         return switch (type.kind()) {
             case BOOLEAN -> Words.fromBoolean(parseBoolean(text));
             case REAL -> Words.fromDouble(NumberParser.parseReal(text));
             case DOUBLE -> Words.fromDouble(NumberParser.parseDouble(text));
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, type);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, type, zone);
             case INTERVAL -> IntervalParser.parse(text).toWord(pool);
             case UUID -> pool.intern(parseUuid(text));
             default -> NumberParser.parseExact(text, type, pool);

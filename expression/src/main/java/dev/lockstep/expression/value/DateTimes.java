@@ -3,6 +3,7 @@ package dev.lockstep.expression.value;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Words;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -25,6 +26,8 @@ public final class DateTimes {
     public static final long MAX_EPOCH_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     public static final long MIN_EPOCH_MICROS = MIN_EPOCH_DAY * MICROS_PER_DAY;
     public static final long MAX_EPOCH_MICROS = LocalDate.of(294_247, 1, 1).toEpochDay() * MICROS_PER_DAY - 1;
+
+    private static final int MAX_OFFSET_HOURS = 15;
 
     private DateTimes() {}
 
@@ -50,9 +53,22 @@ public final class DateTimes {
                 LongMath.saturatedAdd(LongMath.saturatedMultiply(epochDay, MICROS_PER_DAY), offsetMicros));
     }
 
-    public static long toTimestamp(LocalDateTime dateTime) {
-        return toTimestamp(
-                dateTime.toLocalDate().toEpochDay(), dateTime.toLocalTime().toNanoOfDay() / 1_000);
+    /** Returns a local time that may be outside the range of timestamps, as long as an offset can move it inside. */
+    public static long toLocalTime(long epochDay, long offsetMicros) {
+        if (epochDay < MIN_EPOCH_DAY - 1 || epochDay > MAX_EPOCH_MICROS / MICROS_PER_DAY + 1) {
+            throw new LockstepException(ErrorCode.DATETIME_OUT_OF_RANGE, "timestamp out of range");
+        }
+        return epochDay * MICROS_PER_DAY + offsetMicros;
+    }
+
+    /** Returns the timestamp at the start of a date, which may be infinite. */
+    public static long getStartOfDate(long date) {
+        return Words.isInfinite(date) ? date : toTimestamp(date, 0);
+    }
+
+    /** Returns the date of a timestamp, which may be infinite. */
+    public static long getDate(long timestamp) {
+        return Words.isInfinite(timestamp) ? timestamp : getEpochDay(timestamp);
     }
 
     public static long getEpochDay(long epochMicros) {
@@ -93,5 +109,18 @@ public final class DateTimes {
                             .formatted(hour, minute, secondMicros / MICROS_PER_SECOND));
         }
         return micros;
+    }
+
+    /** Returns the magnitude of a UTC offset that is written in a timestamp. */
+    public static long toOffsetMicros(int hours, int minutes, int seconds) {
+        if ((hours | minutes | seconds) < 0 || hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+            throw LockstepException.format(
+                    ErrorCode.DATETIME_OUT_OF_RANGE,
+                    "time zone displacement out of range: hours=%d, minutes=%d, seconds=%d",
+                    hours,
+                    minutes,
+                    seconds);
+        }
+        return hours * MICROS_PER_HOUR + minutes * MICROS_PER_MINUTE + seconds * MICROS_PER_SECOND;
     }
 }

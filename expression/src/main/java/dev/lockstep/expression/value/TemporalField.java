@@ -10,8 +10,8 @@ import java.util.Optional;
 
 /** The units and fields that {@code extract}, {@code date_trunc} and interval literals name. */
 public enum TemporalField {
-    MICROSECOND("microseconds", "usec", "usecs", "us"),
-    MILLISECOND("milliseconds", "msec", "msecs", "ms"),
+    MICROSECOND("microseconds", "microsecon", "usecond", "useconds", "usec", "usecs", "us"),
+    MILLISECOND("milliseconds", "millisecon", "msecond", "mseconds", "msec", "msecs", "ms"),
     SECOND("seconds", "sec", "secs", "s"),
     MINUTE("minutes", "min", "mins", "m"),
     HOUR("hours", "hr", "hrs", "h"),
@@ -22,11 +22,15 @@ public enum TemporalField {
     YEAR("years", "yr", "yrs", "y"),
     DECADE("decades", "dec", "decs"),
     CENTURY("centuries", "cent", "c"),
-    MILLENNIUM("millennia", "mil", "mils"),
+    MILLENNIUM("millennia", "millenniums", "mil", "mils"),
+    TIMEZONE,
+    TIMEZONE_HOUR("timezone_h"),
+    TIMEZONE_MINUTE("timezone_m"),
     DOW,
     ISODOW,
     DOY,
     ISOYEAR,
+    JULIAN("j", "jd"),
     EPOCH;
 
     private static final Map<String, TemporalField> BY_NAME = indexByName();
@@ -49,7 +53,7 @@ public enum TemporalField {
     /** Like {@link #getByName}, but only for the fields that are units of time. */
     public static TemporalField getUnitByName(String name) {
         TemporalField field = getByName(name);
-        if (field.compareTo(MILLENNIUM) > 0) {
+        if (field.compareTo(TIMEZONE_MINUTE) > 0) {
             throw createUnknownError(name);
         }
         return field;
@@ -79,6 +83,11 @@ public enum TemporalField {
             case MILLENNIUM -> 12_000;
             default -> 0;
         };
+    }
+
+    /** Returns whether the field grows without bound as time passes, instead of repeating. */
+    public boolean isMonotonic() {
+        return getLengthMonths() >= DateTimes.MONTHS_PER_YEAR || this == ISOYEAR || this == JULIAN || this == EPOCH;
     }
 
     /** Returns the error for using this field with a type that lacks it. */

@@ -8,6 +8,7 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,8 @@ class TextInputTest {
     })
     void isoOutputReadsBack(TypeKind kind, String text) {
         ByteWriter writer = new ByteWriter();
-        TextOutput.writeIso(TextInput.parse(text, DataType.of(kind), pool), DataType.of(kind), pool, writer);
+        TextOutput.writeIso(
+                TextInput.parse(text, DataType.of(kind), pool), DataType.of(kind), SqlTimeZone.UTC, pool, writer);
         assertThat(writer.toByteArray()).asString(UTF_8).isEqualTo(text);
     }
 }

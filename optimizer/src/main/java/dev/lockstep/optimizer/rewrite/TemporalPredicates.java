@@ -1,10 +1,13 @@
 package dev.lockstep.optimizer.rewrite;
 
+import com.google.common.base.Ascii;
+import com.google.common.math.LongMath;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
@@ -12,22 +15,27 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.expression.binding.CoercionContext;
-import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.value.DateTimes;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TemporalField;
+import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.Operator.Comparison;
 import java.util.List;
-import java.util.Locale;
+import java.util.function.UnaryOperator;
 
 /**
  * Solves a comparison that mentions {@code now()} for {@code now()}. It inverts adding a constant interval or number of
- * days, differences, casts between the date and time types, and {@code date_trunc}.
+ * days, differences, casts between the date and time types, changes of time zone and {@code date_trunc}, with the steps of
+ * {@code ClockBounds}.
  */
 public final class TemporalPredicates {
-    private static final Expression ONE_MICROSECOND = new Literal(new Interval(0, 0, 1), DataType.INTERVAL);
-    private static final Expression DAY = new Literal("day", DataType.TEXT);
+    private static final Expression UTC = new Literal(SqlTimeZone.UTC.name(), DataType.TEXT);
+
+    /** The type of a bound that may have several crossings. */
+    private static final DataType CROSSINGS = DataType.numericWithScale(0);
 
     private TemporalPredicates() {}
 
@@ -36,47 +44,62 @@ public final class TemporalPredicates {
         if (!(predicate instanceof Call call) || !call.function().isComparison()) {
             throw createUnsupportedError();
         }
-        return Expressions.containsNow(call.arguments().getFirst())
-                ? solve(
-                        call.arguments().getFirst(),
-                        call.function(),
-                        call.arguments().getLast())
-                : solve(
-                        call.arguments().getLast(),
-                        call.function().swapOperands(),
-                        call.arguments().getFirst());
+        Expression left = call.arguments().getFirst();
+        Expression right = call.arguments().getLast();
+        return Expressions.containsNow(left)
+                ? solve(left, call.function(), right)
+                : solve(right, call.function().swapOperands(), left);
     }
 
-    private static List<Operator.TemporalFilter> solve(Expression clock, ScalarFunction function, Expression bound) {
-        checkClockFree(bound);
-        if (!isDateOrTimestamp(clock)) {
-            return solveDifference(clock, function, bound);
+    private static List<Operator.TemporalFilter> solve(Expression clock, ScalarFunction function, Expression value) {
+        checkClockFree(value);
+        if (function == ScalarFunction.EQUAL) {
+            return Scalars.concatenate(
+                    solve(clock, ScalarFunction.LESS_OR_EQUAL, value),
+                    solve(clock, ScalarFunction.GREATER_OR_EQUAL, value));
+        } else if (!function.isOrderComparison()) {
+            throw createUnsupportedError();
+        } else if (!isDateOrTimestamp(clock)) {
+            return solveDifference(clock, function, value);
         }
-        List<Comparison> comparisons = switch (function) {
-            case EQUAL -> List.of(Comparison.LESS_OR_EQUAL, Comparison.GREATER_OR_EQUAL);
-            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> List.of(Comparison.valueOf(function.name()));
-            default -> throw createUnsupportedError();
-        };
-        return Scalars.mapAll(comparisons, comparison -> isolateNow(clock, comparison, toTimestamp(bound)));
+        Expression bound = value.type().kind() == TypeKind.DATE
+                ? createStep(ScalarFunction.BOUND_FROM_DATE, DataType.TIMESTAMP, value)
+                : value;
+        if (clock instanceof Now) {
+            return List.of(new Operator.TemporalFilter(Comparison.valueOf(function.name()), bound));
+        }
+        boolean isUpperBound = function == ScalarFunction.LESS || function == ScalarFunction.LESS_OR_EQUAL;
+        return List.of(new Operator.TemporalFilter(
+                isUpperBound ? Comparison.LESS : Comparison.GREATER_OR_EQUAL,
+                isolateNow(clock, shiftBound(bound, changesAtValue(function) ? 0 : 1))));
+    }
+
+    /** Returns whether the result changes when a growing left operand reaches the right one, not when it passes it. */
+    private static boolean changesAtValue(ScalarFunction function) {
+        return function == ScalarFunction.LESS || function == ScalarFunction.GREATER_OR_EQUAL;
     }
 
     /** Solves a comparison of the time between the clock and a value with {@code distance}, in days or as an interval. */
     private static List<Operator.TemporalFilter> solveDifference(
             Expression difference, ScalarFunction function, Expression distance) {
+        if (difference instanceof Call call && call.function() == ScalarFunction.NORMALIZE) {
+            return solveDifference(call.arguments().getFirst(), function, distance);
+        }
         if (!(difference instanceof Call call)
                 || call.function() != ScalarFunction.SUBTRACT
                 || !isDateOrTimestamp(call.arguments().getLast())) {
             throw createUnsupportedError();
         }
-        // Intervals compare as if a month had 30 days, which is what normalization makes of it.
-        Expression length = distance.type().isInteger()
-                ? Coercions.coerce(distance, DataType.INTEGER, CoercionContext.ASSIGNMENT)
-                : Calls.normalizeKey(distance);
         Expression later = call.arguments().getFirst();
         Expression earlier = call.arguments().getLast();
         return Expressions.containsNow(later)
-                ? solve(later, function, Calls.bind(ScalarFunction.ADD, earlier, length))
-                : solve(earlier, function.swapOperands(), Calls.bind(ScalarFunction.SUBTRACT, later, length));
+                ? solve(later, function, addDistance(earlier, distance, 1))
+                : solve(earlier, function.swapOperands(), addDistance(later, distance, -1));
+    }
+
+    private static Expression addDistance(Expression time, Expression distance, int sign) {
+        return createStep(
+                ScalarFunction.BOUND_AT_DISTANCE, time.type(), time, distance, new Literal(sign, DataType.INTEGER));
     }
 
     /** Throws FEATURE_NOT_SUPPORTED if {@code expression} mentions {@code now()}. */
@@ -89,121 +112,117 @@ public final class TemporalPredicates {
     private static LockstepException createUnsupportedError() {
         return new LockstepException(
                 ErrorCode.FEATURE_NOT_SUPPORTED,
-                "a materialized view supports now() only in a comparison, such as created_at + interval '1 month' > now();"
-                        + " the side with now() may cast to date, apply date_trunc, subtract a time, or add a constant interval"
-                        + " (months only to whole days, such as current_date)");
+                "a materialized view supports now() only in a comparison, such as created_at > now() - interval '1 month';"
+                        + " the side with now() may cast to date, apply date_trunc or AT TIME ZONE with constants,"
+                        + " subtract a time, or add a constant interval");
     }
 
-    /** Solves {@code clock comparison bound}, where {@code bound} is a timestamp. */
-    private static Operator.TemporalFilter isolateNow(Expression clock, Comparison comparison, Expression bound) {
+    /** Returns the bound on {@code now()} that is equivalent to {@code bound} on {@code clock}. */
+    private static Expression isolateNow(Expression clock, Expression bound) {
         return switch (clock) {
-            case Now _ -> new Operator.TemporalFilter(comparison, bound);
+            case Now _ -> bound;
             case Cast cast
-            when cast.type().kind() == TypeKind.DATE -> invertTruncation(cast.operand(), DAY, comparison, bound);
-            case Cast cast when isDateOrTimestamp(cast) -> isolateNow(cast.operand(), comparison, bound);
-            case Call call
-            when call.function() == ScalarFunction.DATE_TRUNC
-                    && call.arguments().size() == 2 ->
-                invertTruncation(call.arguments().getLast(), call.arguments().getFirst(), comparison, bound);
-            case Call call
-            when call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT ->
-                invertShift(call, comparison, bound);
+            when isDateOrTimestamp(cast.operand()) ->
+                isolateNow(
+                        cast.operand(),
+                        cast.type().kind() == TypeKind.DATE ? invertTruncation(bound, TemporalField.DAY, UTC) : bound);
+            case Call call ->
+                switch (call.function()) {
+                    case ADD, SUBTRACT -> isolateShifted(call, bound);
+                    case DATE_TRUNC -> isolateTruncated(call, bound);
+                    case TIMEZONE ->
+                        isolateNow(
+                                call.arguments().getLast(),
+                                invertConversion(
+                                        call.type().kind() == TypeKind.TIMESTAMP
+                                                ? ScalarFunction.INVERT_TO_LOCAL
+                                                : ScalarFunction.INVERT_TO_UTC,
+                                        bound,
+                                        getZone(call, 0)));
+                    default -> throw createUnsupportedError();
+                };
             default -> throw createUnsupportedError();
         };
     }
 
-    private static Operator.TemporalFilter invertShift(Call shift, Comparison comparison, Expression bound) {
-        boolean isAddition = shift.function() == ScalarFunction.ADD;
-        List<Expression> operands = isAddition && shift.arguments().getFirst() instanceof Literal
-                ? shift.arguments().reversed()
-                : shift.arguments();
-        if (operands.getLast() instanceof Literal(Interval interval, DataType _)
-                && interval.months() != 0
-                && interval.equals(new Interval(interval.months(), 0, 0))
-                && isWholeDay(operands.getFirst())) {
-            return invertMonthShift(
-                    operands.getFirst(), isAddition ? interval.months() : -interval.months(), comparison, bound);
+    /** Inverts the parts of an interval in the reverse of the order in which they are added. */
+    private static Expression isolateShifted(Call shift, Expression bound) {
+        int clockIndex = shift.arguments().getFirst() instanceof Literal ? 1 : 0;
+        Interval interval = switch (shift.arguments().get(1 - clockIndex)) {
+            case Literal(Interval value, DataType _) -> value;
+            case Literal(Long dayCount, DataType _) -> new Interval(0, Math.toIntExact(dayCount), 0);
+            default -> throw createUnsupportedError();
+        };
+        long sign = shift.function() == ScalarFunction.ADD ? 1 : -1;
+        Expression zone = getZone(shift, 2);
+        Expression result = shiftBound(bound, LongMath.saturatedMultiply(-sign, interval.microseconds()));
+        if (interval.days() != 0) {
+            long micros = LongMath.saturatedMultiply(-sign * interval.days(), DateTimes.MICROS_PER_DAY);
+            result = invertLocalStep(result, zone, local -> shiftBound(local, micros));
         }
-        Expression distance = switch (operands.getLast()) {
-            case Literal literal when literal.value() instanceof Interval interval && interval.months() == 0 -> literal;
-            case Literal literal
-            when literal.value() instanceof Long days ->
-                new Literal(new Interval(0, Math.toIntExact(days), 0), DataType.INTERVAL);
-            default -> throw createUnsupportedError();
-        };
-        return isolateNow(
-                operands.getFirst(),
-                comparison,
-                Calls.bind(isAddition ? ScalarFunction.SUBTRACT : ScalarFunction.ADD, bound, distance));
+        if (interval.months() != 0) {
+            Literal monthCount = new Literal(sign * interval.months(), DataType.BIGINT);
+            result = invertLocalStep(
+                    result, zone, local -> createStep(ScalarFunction.INVERT_MONTH_SHIFT, CROSSINGS, local, monthCount));
+        }
+        return isolateNow(shift.arguments().get(clockIndex), result);
     }
 
-    /**
-     * Compares {@code clock} with the first day that reaches the bound when shifted. A shift by months is monotonic on whole
-     * days, but not on instants: it maps the last days of a long month to one day, and keeps their times.
-     */
-    private static Operator.TemporalFilter invertMonthShift(
-            Expression clock, int monthCount, Comparison comparison, Expression bound) {
-        Expression months = new Literal(new Interval(monthCount, 0, 0), DataType.INTERVAL);
-        Expression targetDay = findNextUnit(DAY, comparison, bound);
-        Expression day = Calls.bind(ScalarFunction.SUBTRACT, targetDay, months);
-        Expression fallsShort = Calls.bind(ScalarFunction.LESS, Calls.bind(ScalarFunction.ADD, day, months), targetDay);
-        Expression firstDay = Calls.bindCase(
-                List.of(new Expression.When(fallsShort, Calls.bind(ScalarFunction.ADD, day, getUnitLength(DAY)))), day);
-        return isolateNow(clock, compareWithStart(comparison), firstDay);
-    }
-
-    private static boolean isWholeDay(Expression clock) {
-        return switch (clock) {
-            case Cast cast -> cast.type().kind() == TypeKind.DATE || isWholeDay(cast.operand());
-            case Call call
-            when call.function() == ScalarFunction.DATE_TRUNC
-                    && call.arguments().size() == 2 ->
-                getUnitLength(call.arguments().getFirst()) instanceof Literal(Interval length, DataType _)
-                        && length.microseconds() == 0;
-            default -> clock.type().kind() == TypeKind.DATE;
-        };
-    }
-
-    /** Uses {@code trunc(t) <= b iff t < trunc(b) + unit}; {@code trunc(t) < b} is {@code trunc(t) <= b - 1 microsecond}. */
-    private static Operator.TemporalFilter invertTruncation(
-            Expression clock, Expression unit, Comparison comparison, Expression bound) {
-        return isolateNow(clock, compareWithStart(comparison), findNextUnit(unit, comparison, bound));
-    }
-
-    /** Returns the first whole unit for which the comparison with {@code bound} has its result for the distant future. */
-    private static Expression findNextUnit(Expression unit, Comparison comparison, Expression bound) {
-        boolean excludesBound = comparison == Comparison.LESS || comparison == Comparison.GREATER_OR_EQUAL;
-        Expression lastIncluded = excludesBound ? Calls.bind(ScalarFunction.SUBTRACT, bound, ONE_MICROSECOND) : bound;
-        return Calls.bind(
-                ScalarFunction.ADD, Calls.bind(ScalarFunction.DATE_TRUNC, unit, lastIncluded), getUnitLength(unit));
-    }
-
-    private static Comparison compareWithStart(Comparison comparison) {
-        boolean isUpperBound = comparison == Comparison.LESS || comparison == Comparison.LESS_OR_EQUAL;
-        return isUpperBound ? Comparison.LESS : Comparison.GREATER_OR_EQUAL;
-    }
-
-    private static Expression getUnitLength(Expression unit) {
-        String name = unit instanceof Literal(String text, DataType _) ? text.toLowerCase(Locale.ROOT) : "";
-        Interval length = switch (name) {
-            case "second" -> new Interval(0, 0, 1_000_000L);
-            case "minute" -> new Interval(0, 0, 60_000_000L);
-            case "hour" -> new Interval(0, 0, 3_600_000_000L);
-            case "day" -> new Interval(0, 1, 0);
-            case "week" -> new Interval(0, 7, 0);
-            case "month" -> new Interval(1, 0, 0);
-            case "quarter" -> new Interval(3, 0, 0);
-            case "year" -> new Interval(12, 0, 0);
-            default -> throw createUnsupportedError();
-        };
-        return new Literal(length, DataType.INTERVAL);
-    }
-
-    private static Expression toTimestamp(Expression bound) {
-        if (!isDateOrTimestamp(bound)) {
+    private static Expression isolateTruncated(Call truncation, Expression bound) {
+        if (!(truncation.arguments().getFirst() instanceof Literal(String unitName, DataType _))) {
             throw createUnsupportedError();
         }
-        return bound.type().kind() == TypeKind.DATE ? new Cast(bound, DataType.TIMESTAMP) : bound;
+        TemporalField unit = TemporalField.getUnitByName(unitName);
+        if (unit.compareTo(TemporalField.MILLENNIUM) > 0) {
+            throw unit.createUnsupportedError("timestamp");
+        }
+        Expression zone = getZone(truncation, 2);
+        return isolateNow(
+                truncation.arguments().get(1),
+                unit.compareTo(TemporalField.DAY) < 0
+                        ? invertTruncation(bound, unit, zone)
+                        : invertLocalStep(bound, zone, local -> invertTruncation(local, unit, UTC)));
+    }
+
+    private static Expression invertTruncation(Expression bound, TemporalField unit, Expression zone) {
+        Literal unitName = new Literal(Ascii.toLowerCase(unit.name()), DataType.TEXT);
+        return createStep(
+                ScalarFunction.INVERT_TRUNCATION, zone.equals(UTC) ? bound.type() : CROSSINGS, bound, unitName, zone);
+    }
+
+    /** Inverts a step that converts an instant to local time, changes that, and converts it back. */
+    private static Expression invertLocalStep(Expression bound, Expression zone, UnaryOperator<Expression> inverse) {
+        return invertConversion(
+                ScalarFunction.INVERT_TO_LOCAL,
+                inverse.apply(invertConversion(ScalarFunction.INVERT_TO_UTC, bound, zone)),
+                zone);
+    }
+
+    private static Expression invertConversion(ScalarFunction inverse, Expression bound, Expression zone) {
+        return zone.equals(UTC) ? bound : createStep(inverse, CROSSINGS, bound, zone);
+    }
+
+    /** Returns the valid, constant zone in argument {@code index}, or UTC if the call has no such argument. */
+    private static Expression getZone(Call call, int index) {
+        Expression zone = index < call.arguments().size() ? call.arguments().get(index) : UTC;
+        if (!(zone instanceof Literal(String name, DataType _))) {
+            throw createUnsupportedError();
+        }
+        return TimeZoneNames.getZone(name).isUtc() ? UTC : zone;
+    }
+
+    private static Expression shiftBound(Expression bound, long micros) {
+        if (bound instanceof Call call
+                && call.function() == ScalarFunction.SHIFT_BOUND
+                && call.arguments().getLast() instanceof Literal(Interval previous, DataType _)) {
+            return shiftBound(call.arguments().getFirst(), LongMath.saturatedAdd(previous.microseconds(), micros));
+        }
+        Literal distance = new Literal(new Interval(0, 0, Math.max(micros, Words.MIN_INLINE)), DataType.INTERVAL);
+        return micros == 0 ? bound : createStep(ScalarFunction.SHIFT_BOUND, bound.type(), bound, distance);
+    }
+
+    private static Expression createStep(ScalarFunction function, DataType type, Expression... arguments) {
+        return ConstantFolder.foldNode(new Call(function, List.of(arguments), type));
     }
 
     private static boolean isDateOrTimestamp(Expression expression) {

@@ -4,6 +4,7 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.sql.statement.CopyOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ public final class CopyLoader {
 
     private final List<Column> columns;
     private final CopyOptions options;
+    private final SqlTimeZone zone;
     private final Supplier<ValuePool> poolSupplier;
     private final Consumer<long[]> rowConsumer;
     private final RecordSplitter recordSplitter;
@@ -37,9 +39,14 @@ public final class CopyLoader {
 
     /** {@code poolSupplier} gives the pool for the next row, and {@code rowConsumer} must not keep the array. */
     public CopyLoader(
-            List<Column> columns, CopyOptions options, Supplier<ValuePool> poolSupplier, Consumer<long[]> rowConsumer) {
+            List<Column> columns,
+            CopyOptions options,
+            SqlTimeZone zone,
+            Supplier<ValuePool> poolSupplier,
+            Consumer<long[]> rowConsumer) {
         this.columns = columns;
         this.options = options;
+        this.zone = zone;
         this.poolSupplier = poolSupplier;
         this.rowConsumer = rowConsumer;
         recordSplitter = new RecordSplitter(options, this::handleRecord);
@@ -115,7 +122,7 @@ public final class CopyLoader {
             ValuePool pool = poolSupplier.get();
             for (columnIndex = 0; columnIndex < words.length; columnIndex++) {
                 words[columnIndex] = splitter.parseField(
-                        columnIndex, columns.get(columnIndex).type(), pool);
+                        columnIndex, columns.get(columnIndex).type(), zone, pool);
             }
             rowConsumer.accept(words);
             rowCount++;

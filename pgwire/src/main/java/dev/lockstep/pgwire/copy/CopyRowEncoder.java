@@ -10,6 +10,7 @@ import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.format.RowEncoder;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.sql.statement.CopyOptions;
@@ -18,7 +19,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Encodes the CopyData messages of COPY TO in text or CSV format. */
-public record CopyRowEncoder(List<Column> columns, CopyOptions options) implements RowEncoder {
+public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZone zone) implements RowEncoder {
     /** The control characters that the text format escapes, and the letter of each. */
     static final String CONTROL_CHARACTERS = "\b\f\n\r\t\u000B";
 
@@ -35,7 +36,7 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options) implemen
                             .toArray(),
                     1);
             List<Column> textColumns = Collections.nCopies(columns.size(), new Column("name", DataType.TEXT, false));
-            new CopyRowEncoder(textColumns, options).writeRows(names, pool, output);
+            new CopyRowEncoder(textColumns, options, zone).writeRows(names, pool, output);
         }
     }
 
@@ -51,7 +52,7 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options) implemen
                 bytes.writeRaw(options.nullText().getBytes(UTF_8));
             } else {
                 int start = bytes.getSize();
-                TextOutput.write(word, columns.get(index).type(), pool, bytes);
+                TextOutput.write(word, columns.get(index).type(), zone, pool, bytes);
                 if (needsEscaping(bytes.getArray(), start, bytes.getSize())) {
                     escapeSuffix(start, bytes);
                 }

@@ -8,6 +8,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.sql.statement.CopyOptions;
 import java.util.Arrays;
 import java.util.List;
@@ -84,10 +85,10 @@ final class FieldSplitter {
         return index >= fieldCount;
     }
 
-    long parseField(int index, DataType type, ValuePool pool) {
+    long parseField(int index, DataType type, SqlTimeZone zone, ValuePool pool) {
         return lengths[index] == NULL_LENGTH
                 ? Words.NULL
-                : TextInput.parse(bytes, starts[index], lengths[index], type, pool);
+                : TextInput.parse(bytes, starts[index], lengths[index], type, zone, pool);
     }
 
     private boolean isAtNull(int end) {

@@ -9,6 +9,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.JsonOutput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedView;
@@ -43,7 +44,8 @@ public record FeedRows(List<Column> columns, boolean isJson) {
     }
 
     /** Converts a view's delta, whose words belong to {@code sourcePool}, to rows whose words belong to {@code pool}. */
-    Batch createChangeRows(FeedView view, long timestamp, Batch delta, ValuePool sourcePool, ValuePool pool) {
+    Batch createChangeRows(
+            FeedView view, long timestamp, Batch delta, SqlTimeZone zone, ValuePool sourcePool, ValuePool pool) {
         Batch rows = new Batch(columns.size(), delta.getRowCount());
         long[] row = createRow(timestamp, "change", view.name(), pool);
         ByteWriter json = new ByteWriter();
@@ -51,7 +53,7 @@ public record FeedRows(List<Column> columns, boolean isJson) {
             row[PREFIX.size() - 1] = delta.getWeight(rowIndex);
             if (isJson) {
                 json.clear();
-                JsonOutput.writeRow(delta, rowIndex, view.columns(), sourcePool, json);
+                JsonOutput.writeRow(delta, rowIndex, view.columns(), zone, sourcePool, json);
                 row[PREFIX.size()] = TextWords.fromUtf8(json.getArray(), 0, json.getSize(), pool);
             } else {
                 for (int index = 0; index < view.columns().size(); index++) {

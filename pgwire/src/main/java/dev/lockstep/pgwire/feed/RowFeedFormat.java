@@ -3,6 +3,7 @@ package dev.lockstep.pgwire.feed;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.format.RowEncoder;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.feed.FeedFormat;
@@ -14,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encoder produces finished messages; null for a column batch, where each FETCH chooses its own formats
  */
-record RowFeedFormat(FeedRows layout, @Nullable RowEncoder encoder) implements FeedFormat {
+record RowFeedFormat(
+        FeedRows layout, SqlTimeZone zone, @Nullable RowEncoder encoder) implements FeedFormat {
     @Override
     public byte[] encodeRows(FeedView view, long timestamp, Batch delta, ValuePool sourcePool) {
         ValuePool pool = new ValuePool();
-        Batch rows = layout.createChangeRows(view, timestamp, delta, sourcePool, pool);
+        Batch rows = layout.createChangeRows(view, timestamp, delta, zone, sourcePool, pool);
         MessageBuffer output = new MessageBuffer();
         if (encoder == null) {
             new ColumnCodec().encodeBatch(rows, pool, output.getBytes());

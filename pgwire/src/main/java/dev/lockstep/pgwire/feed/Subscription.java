@@ -41,7 +41,7 @@ public final class Subscription implements RowCursor {
                 .toList();
         layout = FeedRows.forStatement(statement);
         rows = new Batch(layout.columns().size());
-        events = new EventQueue(new RowFeedFormat(layout, encoder));
+        events = new EventQueue(new RowFeedFormat(layout, session.getSettings().getTimeZone(), encoder));
         FeedRequest request = new FeedRequest(
                 session.getUserName(),
                 views,

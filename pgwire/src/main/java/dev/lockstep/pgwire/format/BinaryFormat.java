@@ -36,8 +36,10 @@ public final class BinaryFormat {
             case REAL -> output.writeInt(Float.floatToIntBits((float) Words.toDouble(word)));
             case DOUBLE -> output.writeLong(Double.doubleToLongBits(Words.toDouble(word)));
             case TEXT, VARCHAR, UNKNOWN -> TextWords.writeUtf8(word, pool, output.getBytes());
-            case DATE -> output.writeInt((int) (word - EPOCH_DAY));
-            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(word - EPOCH_MICROS);
+            case DATE ->
+                output.writeInt(Math.clamp(
+                        Words.isInfinite(word) ? word : word - EPOCH_DAY, Integer.MIN_VALUE, Integer.MAX_VALUE));
+            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(encodeTimestamp(word));
             case INTERVAL -> {
                 Interval interval = Interval.fromWord(word, pool);
                 output.writeLong(interval.microseconds())
@@ -63,11 +65,33 @@ public final class BinaryFormat {
             case FLOAT4 -> Words.fromDouble(input.getFloat());
             case FLOAT8 -> Words.fromDouble(input.getDouble());
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> TextInput.parse(bytes, 0, bytes.length, DataType.TEXT, pool);
-            case DATE -> DateTimes.checkDate(EPOCH_DAY + input.getInt());
-            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.toTimestamp(EPOCH_DAY, input.getLong());
+            case DATE -> decodeDate(input.getInt());
+            case TIMESTAMP, TIMESTAMPTZ -> decodeTimestamp(input.getLong());
             case INTERVAL -> new Interval(input.getInt(12), input.getInt(8), input.getLong(0)).toWord(pool);
             case UUID -> pool.intern(bytes);
         };
+    }
+
+    /** The extreme integers stand for the infinities. */
+    private static long encodeTimestamp(long word) {
+        if (Words.isInfinite(word)) {
+            return word == Words.INFINITY ? Long.MAX_VALUE : Long.MIN_VALUE;
+        }
+        return word - EPOCH_MICROS;
+    }
+
+    private static long decodeTimestamp(long micros) {
+        if (micros == Long.MAX_VALUE || micros == Long.MIN_VALUE) {
+            return micros > 0 ? Words.INFINITY : Words.NEGATIVE_INFINITY;
+        }
+        return DateTimes.toTimestamp(EPOCH_DAY, micros);
+    }
+
+    private static long decodeDate(int day) {
+        if (day == Integer.MAX_VALUE || day == Integer.MIN_VALUE) {
+            return day > 0 ? Words.INFINITY : Words.NEGATIVE_INFINITY;
+        }
+        return DateTimes.checkDate(EPOCH_DAY + day);
     }
 
     static LockstepException createFormatError(PostgresType type) {

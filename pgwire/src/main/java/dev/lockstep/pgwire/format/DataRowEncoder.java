@@ -6,12 +6,13 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.sql.system.PostgresType;
 import java.util.List;
 
 /** Encodes RowDescription and DataRow messages. */
-public record DataRowEncoder(List<Column> columns, FormatCodes formats) implements RowEncoder {
+public record DataRowEncoder(List<Column> columns, FormatCodes formats, SqlTimeZone zone) implements RowEncoder {
     public DataRowEncoder {
         formats.checkValueCount(columns.size());
     }
@@ -41,7 +42,7 @@ public record DataRowEncoder(List<Column> columns, FormatCodes formats) implemen
             if (formats.isBinary(index)) {
                 BinaryFormat.write(word, columns.get(index).type(), pool, output);
             } else {
-                TextOutput.write(word, columns.get(index).type(), pool, bytes);
+                TextOutput.write(word, columns.get(index).type(), zone, pool, bytes);
             }
             output.setInt(start - Integer.BYTES, bytes.getSize() - start);
         }

@@ -11,6 +11,7 @@ import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.feed.FeedRows;
 import dev.lockstep.pgwire.format.BinaryFormat;
 import dev.lockstep.pgwire.format.DataRowEncoder;
@@ -77,7 +78,8 @@ final class ExtendedQueries {
             describeRows(prepared.statement(), FormatCodes.TEXT);
         } else if (objects.portals().findObject(name).isEmpty()
                 && objects.cursors().findObject(name).isPresent()) {
-            new DataRowEncoder(objects.cursors().getObject(name).cursor().getColumns(), FormatCodes.TEXT)
+            new DataRowEncoder(
+                            objects.cursors().getObject(name).cursor().getColumns(), FormatCodes.TEXT, SqlTimeZone.UTC)
                     .writeDescription(output);
         } else {
             SessionObjects.BoundPortal bound = objects.portals().getObject(name);
@@ -131,7 +133,13 @@ final class ExtendedQueries {
             if (bytes != null) {
                 word = formats.isBinary(index)
                         ? BinaryFormat.read(bytes, types.get(index), parameterPool)
-                        : TextInput.parse(bytes, 0, bytes.length, type, parameterPool);
+                        : TextInput.parse(
+                                bytes,
+                                0,
+                                bytes.length,
+                                type,
+                                session.getSettings().getTimeZone(),
+                                parameterPool);
             }
             literals.add(new Literal(Values.toObject(word, type, parameterPool), type));
         }
@@ -143,7 +151,7 @@ final class ExtendedQueries {
         if (columns.isEmpty()) {
             output.writeEmptyMessage('n');
         } else {
-            new DataRowEncoder(columns, formats).writeDescription(output);
+            new DataRowEncoder(columns, formats, SqlTimeZone.UTC).writeDescription(output);
         }
     }
 

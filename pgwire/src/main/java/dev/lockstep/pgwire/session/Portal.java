@@ -1,6 +1,7 @@
 package dev.lockstep.pgwire.session;
 
 import dev.lockstep.core.Column;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.format.DataRowEncoder;
 import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.format.RowEncoder;
@@ -41,11 +42,14 @@ final class Portal implements AutoCloseable {
     /** Sends up to {@code maxRowCount} rows. Returns the command tag, or nothing if the portal is suspended. */
     Optional<String> execute(long maxRowCount, StatementRunner runner, ClientChannel client) {
         if (outcome == null) {
-            outcome = runner.startStatement(execution.get(), maxRowCount == Long.MAX_VALUE, this::createEncoder);
+            outcome = runner.startStatement(
+                    execution.get(),
+                    maxRowCount == Long.MAX_VALUE,
+                    columns -> createEncoder(columns, runner.getTimeZone(), client));
         }
         return switch (outcome) {
             case Completed completed -> Optional.of(completed.tag());
-            case PendingRows rows -> sendRows(rows, maxRowCount, client);
+            case PendingRows rows -> sendRows(rows, maxRowCount, runner.getTimeZone(), client);
         };
     }
 
@@ -56,10 +60,10 @@ final class Portal implements AutoCloseable {
         }
     }
 
-    private Optional<String> sendRows(PendingRows rows, long maxRowCount, ClientChannel client) {
+    private Optional<String> sendRows(PendingRows rows, long maxRowCount, SqlTimeZone zone, ClientChannel client) {
         ResultCursor cursor = rows.cursor();
         long rowCount = cursor.sendRows(
-                Math.min(maxRowCount, rows.maxRowCount()), createEncoder(cursor.getColumns(), client), client);
+                Math.min(maxRowCount, rows.maxRowCount()), createEncoder(cursor.getColumns(), zone, client), client);
         if (rows.isFetch()) {
             long remainingCount = rowCount < maxRowCount ? 0 : rows.maxRowCount() - rowCount;
             outcome = new PendingRows(rows.command(), cursor, remainingCount);
@@ -71,8 +75,8 @@ final class Portal implements AutoCloseable {
         return Optional.of(rows.command().equals("SELECT") ? "SELECT " + rowCount : rows.command());
     }
 
-    private RowEncoder createEncoder(List<Column> columns, ClientChannel client) {
-        DataRowEncoder encoder = new DataRowEncoder(columns, resultFormats);
+    private RowEncoder createEncoder(List<Column> columns, SqlTimeZone zone, ClientChannel client) {
+        DataRowEncoder encoder = new DataRowEncoder(columns, resultFormats, zone);
         if (sendsDescription) {
             encoder.writeDescription(client.getOutput());
         }

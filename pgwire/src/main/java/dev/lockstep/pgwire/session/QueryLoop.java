@@ -27,6 +27,7 @@ final class QueryLoop {
     private final ClientChannel client;
     private final MessageBuffer output;
     private final SessionObjects objects = new SessionObjects();
+    private final SessionParameters parameters = new SessionParameters();
     private final StatementRunner runner;
     private final ExtendedQueries extendedQueries;
     private boolean isSkippingToSync;
@@ -150,6 +151,7 @@ final class QueryLoop {
             case IN_BLOCK -> 'T';
             case FAILED -> 'E';
         };
+        parameters.reportChanges(session.getSettings(), output);
         output.beginMessage('Z').writeByte(status).endMessage();
         client.flush();
     }

@@ -2,10 +2,12 @@ package dev.lockstep.pgwire.session;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.pgwire.wire.MessageBuffer;
+import dev.lockstep.query.SessionSettings;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.StatementSyntax;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -25,9 +27,10 @@ final class SessionParameters {
             "standard_conforming_strings");
     private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.-]+)=(\\S*)");
 
-    private SessionParameters() {}
+    private final Map<String, String> reportedValues = new HashMap<>();
+    private long reportedChangeCount = -1;
 
-    static void applyStartupParameters(Map<String, String> parameters, SqlSession session, MessageBuffer output) {
+    static void applyStartupParameters(Map<String, String> parameters, SqlSession session) {
         parameters.forEach((name, value) -> {
             switch (name) {
                 case "user", "database" -> {}
@@ -35,14 +38,25 @@ final class SessionParameters {
                     OPTION.matcher(value)
                             .results()
                             .forEach(option -> setValue(session, option.group(1).replace('-', '_'), option.group(2)));
-                case "TimeZone" -> applyTimeZone(value, session, output);
+
                 default -> setValue(session, name, value);
             }
         });
         session.sync();
+        session.getSettings().saveStartupValues();
+    }
+
+    /** Sends a ParameterStatus for each reported setting whose current value the client does not have. */
+    void reportChanges(SessionSettings settings, MessageBuffer output) {
+        if (settings.getChangeCount() == reportedChangeCount) {
+            return;
+        }
+        reportedChangeCount = settings.getChangeCount();
         for (String name : REPORTED_NAMES) {
-            String value = session.getSettings().getValue(Ascii.toLowerCase(name));
-            output.beginMessage('S').writeString(name).writeString(value).endMessage();
+            String value = settings.getValue(Ascii.toLowerCase(name));
+            if (!value.equals(reportedValues.put(name, value))) {
+                output.beginMessage('S').writeString(name).writeString(value).endMessage();
+            }
         }
     }
 
@@ -50,12 +64,5 @@ final class SessionParameters {
     static void setValue(SqlSession session, String name, @Nullable String value) {
         Statement statement = new Statement.SetVariable(Ascii.toLowerCase(name), value, false);
         session.execute(new ParsedStatement(new StatementSyntax.SessionCommand(statement), "SET", 0), List.of());
-    }
-
-    /** pgjdbc always sends its JVM's zone, so a zone other than UTC is a notice here although SET refuses it. */
-    private static void applyTimeZone(String zoneName, SqlSession session, MessageBuffer output) {
-        if (!zoneName.endsWith(session.getSettings().getValue("timezone"))) {
-            output.writeNotice("sessions use the time zone UTC; TimeZone=\"%s\" is ignored".formatted(zoneName));
-        }
     }
 }

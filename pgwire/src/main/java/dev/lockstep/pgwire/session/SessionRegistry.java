@@ -83,7 +83,7 @@ public final class SessionRegistry implements SessionAcceptor {
         String userName = parameters.getOrDefault("user", "");
         handshake.authenticateUser(userName, backend);
         SqlSession session = new SqlSession(backend, userName);
-        SessionParameters.applyStartupParameters(parameters, session, client.getOutput());
+        SessionParameters.applyStartupParameters(parameters, session);
         return session;
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.pgwire.session;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.copy.CopyLoader;
 import dev.lockstep.pgwire.copy.CopyRowEncoder;
 import dev.lockstep.pgwire.feed.FeedRows;
@@ -19,8 +20,8 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.statement.CopyOptions;
 import dev.lockstep.sql.statement.Statement;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Carries out the part of a statement that concerns the connection: COPY, SUBSCRIBE, cursors and notices. */
 final class StatementRunner {
@@ -42,9 +43,7 @@ final class StatementRunner {
      * @param encoderFactory gives the encoder of such a SUBSCRIBE
      */
     Portal.Outcome startStatement(
-            StatementResult result,
-            boolean isUnlimited,
-            BiFunction<List<Column>, ClientChannel, RowEncoder> encoderFactory) {
+            StatementResult result, boolean isUnlimited, Function<List<Column>, RowEncoder> encoderFactory) {
         return switch (result) {
             case StatementResult.Command command -> {
                 command.notices().forEach(client.getOutput()::writeNotice);
@@ -56,11 +55,15 @@ final class StatementRunner {
             case StatementResult.Protocol(Statement.Subscribe subscribe)
             when isUnlimited -> {
                 List<Column> columns = FeedRows.forStatement(subscribe).columns();
-                streamSubscription(subscribe, _ -> {}, encoderFactory.apply(columns, client));
+                streamSubscription(subscribe, _ -> {}, encoderFactory.apply(columns));
                 yield new Portal.Completed("SUBSCRIBE");
             }
             case StatementResult.Protocol protocol -> startProtocolStatement(protocol.statement());
         };
+    }
+
+    SqlTimeZone getTimeZone() {
+        return session.getSettings().getTimeZone();
     }
 
     private Portal.Outcome startProtocolStatement(Statement statement) {
@@ -121,8 +124,8 @@ final class StatementRunner {
         checkTextual(statement.options());
         writeCopyResponse('G', columns.size());
         client.flush();
-        CopyLoader loader =
-                new CopyLoader(columns, statement.options(), copy.writer()::getPool, copy.writer()::appendRow);
+        CopyLoader loader = new CopyLoader(
+                columns, statement.options(), getTimeZone(), copy.writer()::getPool, copy.writer()::appendRow);
         while (true) {
             FrontendMessage message = client.readMessage();
             session.getWaiter().checkCanceled();
@@ -149,10 +152,10 @@ final class StatementRunner {
             streamSubscription(
                     subscribe,
                     this::beginCopyOut,
-                    new CopyRowEncoder(FeedRows.forStatement(subscribe).columns(), copy.options()));
+                    new CopyRowEncoder(FeedRows.forStatement(subscribe).columns(), copy.options(), getTimeZone()));
         } else {
             try (ResultCursor cursor = openCursor(copy.source())) {
-                CopyRowEncoder encoder = new CopyRowEncoder(cursor.getColumns(), copy.options());
+                CopyRowEncoder encoder = new CopyRowEncoder(cursor.getColumns(), copy.options(), getTimeZone());
                 beginCopyOut(encoder);
                 rowCount = cursor.sendRows(Long.MAX_VALUE, encoder, client);
             }

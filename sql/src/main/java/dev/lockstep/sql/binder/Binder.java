@@ -7,6 +7,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -50,20 +51,27 @@ public final class Binder {
     private final BindingContext context;
     private final AccessRequirements access = new AccessRequirements();
 
-    private Binder(Catalog catalog, List<Expression> parameters) {
-        this.context = new BindingContext(catalog, parameters);
+    private Binder(Catalog catalog, List<Expression> parameters, SqlTimeZone zone) {
+        this.context = new BindingContext(catalog, parameters, zone);
+    }
+
+    /** Binds a statement in the time zone UTC. */
+    public static BoundStatement bind(Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues) {
+        return bind(catalog, parsed, parameterValues, SqlTimeZone.UTC);
     }
 
     /**
      * Binds a statement with a value for each parameter. A value of type UNKNOWN is text whose type the context decides.
      * The result columns have the kinds that {@link #describe} reports, but a numeric's scale may depend on the values.
      */
-    public static BoundStatement bind(Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues) {
+    public static BoundStatement bind(
+            Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues, SqlTimeZone zone) {
         return new Binder(
                         catalog,
                         parameterValues.stream()
                                 .map(Constants::fromParameterValue)
-                                .toList())
+                                .toList(),
+                        zone)
                 .bindTopLevel(parsed);
     }
 
@@ -72,7 +80,7 @@ public final class Binder {
         List<DataType> types = new ArrayList<>(declaredTypes);
         types.addAll(Collections.nCopies(Math.max(0, parsed.parameterCount() - types.size()), DataType.UNKNOWN));
         if (types.contains(DataType.UNKNOWN)) {
-            Binder inference = new Binder(catalog, createParameters(types));
+            Binder inference = new Binder(catalog, createParameters(types), SqlTimeZone.UTC);
             inference.bindTopLevel(parsed);
             for (int index = 0; index < types.size(); index++) {
                 if (types.get(index).equals(DataType.UNKNOWN)) {
@@ -82,7 +90,7 @@ public final class Binder {
         }
         return new StatementDescription(
                 types,
-                new Binder(catalog, createParameters(types))
+                new Binder(catalog, createParameters(types), SqlTimeZone.UTC)
                         .bindTopLevel(parsed)
                         .statement()
                         .getResultColumns());
@@ -90,8 +98,12 @@ public final class Binder {
 
     /** Binds the row filter of a feed: a predicate over the view's columns, without subqueries and {@code now()}. */
     public static Expression bindRowFilter(CatalogRelation view, String predicateText) {
+        return bindRowFilter(view, predicateText, SqlTimeZone.UTC);
+    }
+
+    private static Expression bindRowFilter(CatalogRelation view, String predicateText, SqlTimeZone zone) {
         RowExpressionBinder binder = new RowExpressionBinder(
-                new BindingContext(Catalog.EMPTY, List.of()), view.columns(), List.of(view.name()));
+                new BindingContext(Catalog.EMPTY, List.of(), zone), view.columns(), List.of(view.name()));
         Expression predicate = binder.bindPredicate(SqlParser.parseExpression(predicateText));
         if (Expressions.containsNow(predicate)) {
             throw SqlErrors.createUnsupported("now() in a row filter");
@@ -159,7 +171,8 @@ public final class Binder {
         for (String name : new LinkedHashSet<>(syntax.viewNames())) {
             CatalogView view = getReadableView(name);
             String filter = options.takeText("filter." + name);
-            views.add(new Statement.SubscribedView(view, filter == null ? null : bindRowFilter(view, filter)));
+            views.add(new Statement.SubscribedView(
+                    view, filter == null ? null : bindRowFilter(view, filter, context.getZone())));
         }
         long minIntervalMillis = options.takeNonNegativeInteger("min_interval_ms", 0);
         boolean isCursorResumable = options.takeBoolean("resumable");

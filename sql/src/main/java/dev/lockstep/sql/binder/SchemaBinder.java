@@ -117,6 +117,9 @@ final class SchemaBinder {
     }
 
     private CatalogView bindView(CreateView create) {
+        if (!create.materialized()) {
+            context.deferZone();
+        }
         BoundQuery query = QueryBinder.bind(create.query(), context).withAliases(create.columnNames(), create.name());
         checkDistinctColumns(query.names());
         Options options = new Options(create.options());

@@ -36,6 +36,7 @@ final class TableBinder {
         SchemaBinder.checkDistinctColumns(
                 create.columns().stream().map(ColumnSyntax::name).toList());
         SchemaBinder.checkDistinctColumns(create.primaryKey());
+        context.deferZone();
         List<Column> columns = new ArrayList<>();
         List<Expression> defaults = new ArrayList<>();
         for (ColumnSyntax syntax : create.columns()) {

@@ -126,10 +126,16 @@ final class WriteBinder {
         return assignments;
     }
 
+    /** Returns the table, with the session's time zone applied to its defaults. */
     private CatalogTable getWritableTable(String name) {
         CatalogTable table = context.getCatalog().getWritableTable(name);
         access.requireGrant(Privilege.WRITE, table.id());
-        return table;
+        return context.getZone().isUtc()
+                ? table
+                : new CatalogTable(
+                        table.definition(),
+                        table.defaults().stream().map(context::finish).toList(),
+                        table.retention());
     }
 
     /** Returns the indexes of the named columns, or of all columns if none is named. */

@@ -6,7 +6,7 @@ import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -50,7 +50,8 @@ record Selection(LogicalPlan input, List<Expression> conjuncts, List<Expression>
                         : new Literal(null, call.type()))
                 .toList();
         return conjuncts.stream()
-                .map(conjunct -> ConstantFolder.fold(substituteInputColumns(conjunct, emptyResults)))
+                .map(conjunct -> Expressions.transform(
+                        substituteInputColumns(conjunct, emptyResults), SessionZones::foldWithoutZone))
                 .anyMatch(result -> result instanceof Literal && !result.equals(Expressions.TRUE));
     }
 

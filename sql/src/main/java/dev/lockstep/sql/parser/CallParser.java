@@ -7,6 +7,8 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +73,11 @@ final class CallParser {
 
     private FunctionCall parseSubstring() {
         List<ExpressionSyntax> arguments = new ArrayList<>(expressions.parseExpressions());
+        if (tokens.accept("similar")) {
+            arguments.add(expressions.parseExpression());
+            tokens.expect("escape");
+            arguments.add(expressions.parseExpression());
+        }
         ExpressionSyntax length = expressions.parseClause("for");
         ExpressionSyntax start = expressions.parseClause("from");
         if (length == null) {
@@ -80,7 +87,7 @@ final class CallParser {
             arguments.add(start == null ? new NumberConstant("1") : start);
         }
         if (length != null) {
-            arguments.add(length);
+            arguments.add(start == null ? new TypeCast(length, new TypeName("int4", List.of())) : length);
         }
         return FunctionCall.of("substring", arguments);
     }

@@ -139,6 +139,7 @@ final class ExpressionParser {
             case "operator" -> tokens.peek(1).matches("(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
             case "at" -> tokens.peek(1).matches("time") ? Precedence.TIME_ZONE : Precedence.NONE;
             case "collate" -> Precedence.COLLATE;
+            case "similar" -> tokens.peek(1).matches("to") ? Precedence.PREDICATE : Precedence.NONE;
             case "overlaps" -> throw SqlErrors.createUnsupported("OVERLAPS");
             default -> token.matchesAny(PREDICATE_KEYWORDS) ? Precedence.PREDICATE : Precedence.NONE;
         };
@@ -149,7 +150,12 @@ final class ExpressionParser {
             case OR -> new Disjunction(parseChain(left, "or", precedence));
             case AND -> new Conjunction(parseChain(left, "and", precedence));
             case IS -> parseIsTest(left);
-            case PREDICATE -> negateIf(tokens.accept("not"), parsePredicate(left));
+            case PREDICATE -> {
+                boolean negated = tokens.accept("not");
+                yield tokens.isAt("like") || tokens.isAt("ilike")
+                        ? parseLike(left, negated)
+                        : negateIf(negated, parsePredicate(left));
+            }
             case TIME_ZONE -> {
                 tokens.expect("at", "time", "zone");
                 yield FunctionCall.of("timezone", List.of(parseAbove(precedence), left));
@@ -229,7 +235,7 @@ final class ExpressionParser {
     }
 
     private ExpressionSyntax parsePredicate(ExpressionSyntax left) {
-        tokens.refuse("SIMILAR TO", "similar");
+
         if (tokens.accept("between")) {
             boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
             ExpressionSyntax lower = parseAbove(Precedence.IS);
@@ -241,11 +247,16 @@ final class ExpressionParser {
                     ? new QuantifiedSubquery("=", false, left, queries.parseParenthesizedQuery())
                     : new QuantifiedList("=", false, left, tokens.parseParenthesized(this::parseExpressions));
         }
-        return parseLike(left);
+        tokens.expect("similar", "to");
+        ExpressionSyntax pattern = parseArithmetic();
+        List<ExpressionSyntax> arguments =
+                tokens.accept("escape") ? List.of(pattern, parseArithmetic()) : List.of(pattern);
+        return new OperatorCall("~", List.of(left, FunctionCall.of("similar_to_escape", arguments)));
     }
 
-    private ExpressionSyntax parseLike(ExpressionSyntax left) {
-        String symbol = tokens.advance().matches("like") ? "~~" : "~~*";
+    /** The negation is part of the operator, so that ANY and ALL apply it to each element. */
+    private ExpressionSyntax parseLike(ExpressionSyntax left, boolean negated) {
+        String symbol = (negated ? "!" : "") + (tokens.advance().matches("like") ? "~~" : "~~*");
         ExpressionSyntax match = parseRightOperand(left, symbol, Precedence.PREDICATE);
         if (match instanceof OperatorCall call && tokens.accept("escape")) {
             return new OperatorCall(symbol, List.of(left, call.operands().getLast(), parseArithmetic()));

@@ -1,6 +1,12 @@
 package dev.lockstep.sql.parser;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.Interval;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.DateTimes;
+import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.statement.Statement;
@@ -98,10 +104,27 @@ final class SessionParser {
         if (!isTimeZone && !tokens.accept("to")) {
             tokens.expect("=");
         }
-        String value = tokens.accept("default")
+        tokens.accept("+");
+        if (isTimeZone && tokens.accept("interval")) {
+            return new Statement.SetVariable(name, parseIntervalZone(), isLocal);
+        }
+        String value = tokens.accept("default") || (isTimeZone && tokens.accept("local"))
                 ? null
                 : String.join(", ", tokens.parseList(() -> OptionParser.parseValue(tokens)));
         return new Statement.SetVariable(name, value, isLocal);
+    }
+
+    /** Returns the name of the zone whose offset is the interval constant that follows. */
+    private String parseIntervalZone() {
+        String text = tokens.expectString();
+        tokens.accept("hour", "to", "minute");
+        if (!text.matches("[-+]?\\d+:\\d+(:\\d+)?")) {
+            throw SqlErrors.createUnsupported("a time zone interval other than 'HH:MM[:SS]'");
+        }
+        ValuePool pool = new ValuePool();
+        Interval offset = Interval.fromWord(TextInput.parse(text, DataType.INTERVAL, pool), pool);
+        return TimeZoneNames.getFixedZone(offset.microseconds() / DateTimes.MICROS_PER_SECOND)
+                .name();
     }
 
     private String parseVariableName() {

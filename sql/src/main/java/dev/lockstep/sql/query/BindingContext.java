@@ -11,7 +11,8 @@ import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
-import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.binding.SessionZones;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -38,19 +39,34 @@ public final class BindingContext {
     private final Map<Integer, DataType> inferredParameterTypes = new HashMap<>();
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
+    private final SqlTimeZone zone;
+    private boolean defersZone;
     private boolean readsSystemView;
     private int levelCount;
     private int tableReferenceCount;
     private int nestingDepth;
 
     /** Creates a context in which {@code $n} is element {@code n - 1} of {@code parameters}. */
-    public BindingContext(Catalog catalog, List<Expression> parameters) {
+    public BindingContext(Catalog catalog, List<Expression> parameters, SqlTimeZone zone) {
+        this.zone = zone;
         this.catalog = catalog;
         this.parameters = parameters;
     }
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public SqlTimeZone getZone() {
+        return zone;
+    }
+
+    /**
+     * Applies the session's zone only to quoted constants. As in PostgreSQL, the rest of a plain view or a column default
+     * takes the zone of the statement that uses it.
+     */
+    public void deferZone() {
+        defersZone = true;
     }
 
     /** Returns the relations that the statement's queries name directly. */
@@ -67,7 +83,7 @@ public final class BindingContext {
         return inferredParameterTypes.getOrDefault(index, DataType.TEXT);
     }
 
-    /** Returns a completely bound expression in its final form, with constants folded. */
+    /** Returns a completely bound expression in its final form, with the session's zone applied and constants folded. */
     public Expression finish(Expression expression) {
         if (expression instanceof Literal) {
             return expression;
@@ -77,7 +93,9 @@ public final class BindingContext {
                 inferredParameterTypes.putIfAbsent(
                         parameter.index(), DataType.of(parameter.type().kind()));
             }
-            return ConstantFolder.foldNode(node);
+            return defersZone && !SessionZones.isLocalConstant(node)
+                    ? SessionZones.foldWithoutZone(node)
+                    : SessionZones.applyZone(node, zone);
         });
     }
 

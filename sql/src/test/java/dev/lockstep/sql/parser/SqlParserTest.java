@@ -34,7 +34,7 @@ class SqlParserTest {
             $tag$it's$tag$ => 'it''s'
             interval '3' month => '3 month'::interval
             trim(LEADING 'x' FROM a) => ltrim(a, 'x')
-            substring(a FOR 2) => substring(a, 1, 2)
+            substring(a FOR 2) => substring(a, 1, 2::int4)
             ((SELECT 1) + 2) => (SELECT 1) + 2
             ((SELECT 1) UNION (SELECT 2)) => (SELECT 1 UNION SELECT 2)
             """)
@@ -47,7 +47,6 @@ class SqlParserTest {
             WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
             SELECT * FROM t FOR UPDATE => FOR UPDATE
             SELECT ARRAY[1] => ARRAY
-            SELECT a SIMILAR TO 'b' => SIMILAR TO
             SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a) => WITHIN GROUP
             SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES) => EXCLUDE
             CREATE UNIQUE INDEX i ON t (a) => CREATE UNIQUE INDEX

@@ -1,0 +1,82 @@
+package dev.lockstep.expression.pattern;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable Thompson NFA of a {@link Term}, which reads a text forward or backward. */
+final class Automaton {
+    static final int ACCEPTING_STATE = 0;
+
+    private final List<State> states = new ArrayList<>();
+    private final boolean isBackward;
+    private final int startState;
+
+    /** Moves to {@code next} if {@code condition} matches. Without a condition it moves to both targets at once. */
+    record State(@Nullable Term condition, int next, int alternative) {}
+
+    /** {@code sizeCheck} runs for each expanded term, and throws to bound the automaton. */
+    Automaton(Term term, boolean isBackward, Runnable sizeCheck) {
+        this.isBackward = isBackward;
+        addState(null, ACCEPTING_STATE, ACCEPTING_STATE);
+        startState = addTerm(term, ACCEPTING_STATE, sizeCheck);
+    }
+
+    boolean isBackward() {
+        return isBackward;
+    }
+
+    int getStartState() {
+        return startState;
+    }
+
+    int getStateCount() {
+        return states.size();
+    }
+
+    State getState(int index) {
+        return states.get(index);
+    }
+
+    /** Adds the states that match {@code term} and then continue at {@code next}, and returns the first. */
+    private int addTerm(Term term, int next, Runnable sizeCheck) {
+        sizeCheck.run();
+        int first = next;
+        switch (term) {
+            case Term.Sequence(List<Term> terms) -> {
+                for (Term part : isBackward ? terms : terms.reversed()) {
+                    first = addTerm(part, first, sizeCheck);
+                }
+            }
+            case Term.Alternation(List<Term> terms) -> {
+                first = addTerm(terms.getFirst(), next, sizeCheck);
+                for (Term branch : terms.subList(1, terms.size())) {
+                    first = addState(null, first, addTerm(branch, next, sizeCheck));
+                }
+            }
+            case Term.Repetition(Term repeated, int minCount, int maxCount) -> {
+                int copyCount = minCount;
+                if (maxCount == Term.Repetition.UNBOUNDED) {
+                    int loop = addState(null, next, next);
+                    int body = addTerm(repeated, loop, sizeCheck);
+                    states.set(loop, new State(null, body, next));
+                    first = copyCount-- > 0 ? body : loop;
+                } else {
+                    for (int count = minCount; count < maxCount; count++) {
+                        first = addState(null, addTerm(repeated, first, sizeCheck), next);
+                    }
+                }
+                for (int count = 0; count < copyCount; count++) {
+                    first = addTerm(repeated, first, sizeCheck);
+                }
+            }
+            case Term.CodePoint _, Term.Constraint _, Term.Lookaround _ -> first = addState(term, next, next);
+        }
+        return first;
+    }
+
+    private int addState(@Nullable Term condition, int next, int alternative) {
+        states.add(new State(condition, next, alternative));
+        return states.size() - 1;
+    }
+}
