@@ -5,6 +5,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.sequencer.ProducerList;
@@ -32,10 +33,17 @@ record TransactionEndpoint(Gateway gateway) {
         }
         String producerId = producerName == null ? null : ProducerIds.qualify(principal.userName(), producerName);
         TransactionReply reply = new TransactionReply(exchange);
-        try (TransactionUpload upload = new TransactionUpload(
-                gateway, principal.userName(), producerId, sequence == null ? 0 : sequence, reply)) {
-            upload.readLines(exchange.body);
+        long firstSequence = sequence == null ? 0 : sequence;
+        IngestStream stream = producerId == null
+                ? gateway.getIngest().openStream(reply)
+                : gateway.getIngest().openProducer(producerId, firstSequence, reply);
+        try {
+            new TransactionUpload(
+                            gateway, principal.userName(), producerId, firstSequence, exchange.body, stream, reply)
+                    .readLines();
             reply.awaitCompletion();
+        } finally {
+            stream.close();
         }
     }
 

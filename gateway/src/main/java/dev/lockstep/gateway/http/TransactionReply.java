@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionReply implements CommitListener {
     private static final String CONTENT_TYPE = "application/x-ndjson";
     private static final int WRITE_BYTES = 64 << 10;
+    private static final long RANGE_BYTES = 40;
     private static final int MAX_UNSENT_RANGE_COUNT = 1 << 18;
 
     private record Range(int transactionCount, long timestamp, int firstIndex) {}
@@ -33,10 +34,16 @@ final class TransactionReply implements CommitListener {
     private long expectedCount = Long.MAX_VALUE;
     private long committedCount;
     private boolean isWriting;
+    private volatile int unsentRangeCount;
     private volatile @Nullable LockstepException failure;
 
     TransactionReply(HttpExchange exchange) {
         this.exchange = exchange;
+    }
+
+    /** Returns the memory of the lines that wait for the client to read. */
+    long getUnsentBytes() {
+        return RANGE_BYTES * unsentRangeCount;
     }
 
     boolean hasEnded() {
@@ -73,6 +80,7 @@ final class TransactionReply implements CommitListener {
         exchange.channel.eventLoop().execute(() -> {
             update.run();
             writeLines();
+            unsentRangeCount = unsentRanges.size();
         });
     }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one request's lines into the segments of a stream. The request's thread owns it. */
-final class TransactionUpload implements AutoCloseable {
+final class TransactionUpload {
     private final Gateway gateway;
     private final String userName;
     private final @Nullable String producerId;
@@ -30,6 +30,8 @@ final class TransactionUpload implements AutoCloseable {
     private final TransactionReply reply;
     private final IngestStream stream;
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+    private final RequestBody body;
+    private final MeteredBody input;
     private Catalog catalog;
     private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
     private long sentTransactionCount;
@@ -39,25 +41,32 @@ final class TransactionUpload implements AutoCloseable {
     private @Nullable SequencedEntry original;
 
     TransactionUpload(
-            Gateway gateway, String userName, @Nullable String producerId, long firstSequence, TransactionReply reply) {
+            Gateway gateway,
+            String userName,
+            @Nullable String producerId,
+            long firstSequence,
+            RequestBody body,
+            IngestStream stream,
+            TransactionReply reply) {
         this.gateway = gateway;
         this.userName = userName;
         this.producerId = producerId;
         this.firstSequence = firstSequence;
         this.reply = reply;
         this.catalog = fetchCatalog(gateway, producerId);
-        this.stream = producerId == null
-                ? gateway.getIngest().openStream(reply)
-                : gateway.getIngest().openProducer(producerId, firstSequence, reply);
+        this.body = body;
+        this.input = new MeteredBody(body, gateway.getIngest().getMemory(), builder, reply);
+        this.stream = stream;
     }
 
     /** Reads up to the first invalid line, and tells the reply what to expect. */
-    void readLines(RequestBody body) {
+    void readLines() {
         JsonTransactionReader reader = createReader();
         long lineNumber = 1;
-        try {
+        try (input) {
             for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
-                if (reader.readTransaction(body)) {
+                input.startLine();
+                if (reader.readTransaction(input)) {
                     builder.commitTransaction();
                 }
                 if (original != null && getSequence() > original.entry().getLastSequence()) {
@@ -80,11 +89,6 @@ final class TransactionUpload implements AutoCloseable {
             stream.refuseNext(
                     new LockstepException(cause.getCode(), "line " + lineNumber + ": " + cause.getMessage(), cause));
         }
-    }
-
-    @Override
-    public void close() {
-        stream.close();
     }
 
     private static Catalog fetchCatalog(Gateway gateway, @Nullable String producerId) {
@@ -174,6 +178,7 @@ final class TransactionUpload implements AutoCloseable {
 
     /** Waits for the capacity after the previous segment, so parsing overlaps with the hand-over. */
     private void sendSegment(ChangeSegment segment, boolean isLast) {
+        input.startSegment();
         try {
             ValidSegment valid = ValidSegment.validate(segment, gateway.getCachedCatalog(), userName);
             capacity.join();

@@ -3,8 +3,6 @@ package dev.lockstep.gateway.ingest;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Bytes;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
@@ -32,7 +30,9 @@ final class BlobWriter {
     private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
     private static final int MAX_LARGE_WRITE_COUNT = 6;
-    private static final long MAX_UNWRITTEN_BYTES = 256 << 20;
+
+    /** Keeps the blobs in flight well below what the network queues for one log node. */
+    private static final long MAX_LARGE_WRITE_BYTES = 16 << 20;
 
     private record Item(IngestStream stream, byte[] bytes, CompletableFuture<BlobSlice> slice) {}
 
@@ -44,7 +44,7 @@ final class BlobWriter {
     private final Deque<Item> largeItems = new ArrayDeque<>();
     private int sharedWriteCount;
     private int largeWriteCount;
-    private long unwrittenBytes;
+    private long largeWriteBytes;
     private long smallItemBytes;
     private long nextSharedWriteNanos;
     private boolean isTimerSet;
@@ -59,12 +59,9 @@ final class BlobWriter {
 
     /** Completes once a majority of the segment's copies is durable. */
     CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes) {
-        if (unwrittenBytes > MAX_UNWRITTEN_BYTES) {
-            return CompletableFuture.failedFuture(LockstepException.format(
-                    ErrorCode.OVERLOADED, "%d bytes are waiting for the log; retry later", unwrittenBytes));
-        }
+
         Item item = new Item(stream, bytes, new CompletableFuture<>());
-        unwrittenBytes += bytes.length;
+
         if (bytes.length < LARGE_SEGMENT_BYTES) {
             smallItems.add(item);
             smallItemBytes += bytes.length;
@@ -76,10 +73,17 @@ final class BlobWriter {
     }
 
     private void startWrites() {
-        while (largeWriteCount < MAX_LARGE_WRITE_COUNT && !largeItems.isEmpty()) {
+        while (largeWriteCount < MAX_LARGE_WRITE_COUNT
+                && !largeItems.isEmpty()
+                && (largeWriteCount == 0
+                        || largeWriteBytes + largeItems.getFirst().bytes().length <= MAX_LARGE_WRITE_BYTES)) {
             largeWriteCount++;
             Item item = largeItems.remove();
-            writeBlob(item.bytes(), List.of(item), () -> largeWriteCount--);
+            largeWriteBytes += item.bytes().length;
+            writeBlob(item.bytes(), List.of(item), () -> {
+                largeWriteCount--;
+                largeWriteBytes -= item.bytes().length;
+            });
         }
         while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && smallItemBytes >= SHARED_BLOB_BYTES) {
             writeSharedBlob();
@@ -122,7 +126,7 @@ final class BlobWriter {
         long startNanos = environment.getClock().getNanos();
         CompletableFuture<BlobId> written = log.write(blob, BlobKind.INPUT).whenComplete((_, _) -> {
             writeTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
-            unwrittenBytes -= blob.length;
+
             slotRelease.run();
             environment.getScheduler().execute(this::startWrites);
         });

@@ -32,6 +32,7 @@ public final class IngestService {
 
     final Environment environment;
     final CatalogCache catalogs;
+    final IngestMemory memory = new IngestMemory();
     final BlobWriter blobWriter;
     final RetryHasher retryHasher;
     final SequencerClient sequencer;
@@ -54,9 +55,14 @@ public final class IngestService {
         this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
         this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
         this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
+        environment.getMetrics().gauge("lockstep.gateway.ingest.memory.bytes", memory, IngestMemory::getUsedBytes);
         this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
         this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
         this.submissionTimer = environment.getMetrics().timer("lockstep.gateway.submission");
+    }
+
+    public IngestMemory getMemory() {
+        return memory;
     }
 
     /** Opens an exactly-once stream whose first transaction has firstSequence. Thread-safe. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class IngestStream {
     public static final long MAX_TRANSACTION_BYTES = 1L << 30;
 
+    /** Segments are cut at about 1 MiB, so this is in effect the limit on one change. */
+    private static final int MAX_SEGMENT_BYTES = 30 << 20;
+
     private static final int MAX_CHUNK_COUNT = 1 << 15;
     private static final long WINDOW_BYTES = 2 << 20;
 
@@ -55,6 +59,11 @@ public final class IngestStream {
     private final CommitListener listener;
     private final Deque<PendingEntry> entries = new ArrayDeque<>();
     private final List<CompletableFuture<Void>> capacityWaiters = new ArrayList<>();
+    private final CompletableFuture<Void> end = new CompletableFuture<>();
+
+    /** The memory of the unacknowledged entries, without their segments. */
+    private final MemoryAccount.Reservation entryMemory;
+
     private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
@@ -75,6 +84,7 @@ public final class IngestStream {
         this.resolver = producerId == null ? null : new RetryResolver(service, producerId, streamId, client);
         this.nextSequence = firstSequence;
         this.listener = listener;
+        this.entryMemory = service.memory.openReservation();
     }
 
     /**
@@ -131,12 +141,19 @@ public final class IngestStream {
     }
 
     private CompletableFuture<Void> append(ValidSegment segment, boolean isLast, @Nullable LockstepException refusal) {
+        MemoryAccount.Reservation segmentMemory = service.memory.openReservation();
+        LockstepException overload =
+                service.memory.tryResize(segmentMemory, segment.bytes().length + ENTRY_OVERHEAD_BYTES);
+        if (overload != null) {
+            refuseNext(overload);
+            return end.copy();
+        }
         CompletableFuture<Void> capacity = new CompletableFuture<>();
         service.environment.getScheduler().execute(() -> {
             capacityWaiters.add(capacity);
-            if (isAcceptingInput()) {
-                addSegment(segment, isLast, refusal);
-            }
+            CompletableFuture<?> stored =
+                    isAcceptingInput() ? addSegment(segment, isLast, refusal) : completedFuture(null);
+            stored.whenComplete((_, _) -> segmentMemory.close());
             advance();
         });
         return capacity;
@@ -146,20 +163,22 @@ public final class IngestStream {
         return state != State.CLOSED && (entries.isEmpty() || entries.getLast().hasContent());
     }
 
-    private void addSegment(ValidSegment segment, boolean isLast, @Nullable LockstepException validationFailure) {
+    /** Returns a future that completes once the segment's bytes are no longer needed. */
+    private CompletableFuture<?> addSegment(
+            ValidSegment segment, boolean isLast, @Nullable LockstepException validationFailure) {
         PendingEntry entry = openEntry != null ? openEntry : new PendingEntry(nextSequence);
         entry.sizeBytes += segment.bytes().length;
         LockstepException violation = findViolation(entry, segment, isLast);
         if (violation != null) {
             addRefusal(violation);
-            return;
+            return completedFuture(null);
         }
         if (entry.refusal == null) {
             entry.refusal = validationFailure != null ? validationFailure : service.findOverload();
         }
         if (entry.refusal != null && resolver == null) {
             addRefusal(entry.refusal);
-            return;
+            return completedFuture(null);
         }
         entry.tables.addAll(segment.tables());
         entry.userName = segment.userName();
@@ -173,6 +192,7 @@ public final class IngestStream {
         }
         windowBytes += sizeBytes;
         storeChunk(entry, segment.bytes(), isLast ? 0 : sizeBytes);
+        return entry.chunks.getLast();
     }
 
     private @Nullable LockstepException findViolation(PendingEntry entry, ValidSegment segment, boolean isLast) {
@@ -181,6 +201,10 @@ public final class IngestStream {
                     ErrorCode.PROTOCOL_VIOLATION,
                     "transactionCount=%d must be positive, and 1 in a chunk",
                     segment.transactionCount());
+        }
+        if (segment.bytes().length > MAX_SEGMENT_BYTES) {
+            return LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED, "one change exceeds the limit of %d encoded bytes", MAX_SEGMENT_BYTES);
         }
         if (entry.sizeBytes > MAX_TRANSACTION_BYTES || entry.chunks.size() >= MAX_CHUNK_COUNT) {
             return LockstepException.format(
@@ -230,7 +254,11 @@ public final class IngestStream {
         if (head != null && state != State.RESOLVING) {
             processHead(head);
         }
-        if (state == State.CLOSED || windowBytes < WINDOW_BYTES) {
+        entryMemory.setSizeBytes(ENTRY_OVERHEAD_BYTES * entries.size());
+        if (state == State.CLOSED) {
+            end.complete(null);
+        }
+        if (state == State.CLOSED || windowBytes < (service.memory.isUnderPressure() ? 1 : WINDOW_BYTES)) {
             List<CompletableFuture<Void>> waiters = List.copyOf(capacityWaiters);
             capacityWaiters.clear();
             waiters.forEach(waiter -> waiter.complete(null));

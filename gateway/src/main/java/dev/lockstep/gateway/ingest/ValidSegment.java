@@ -36,6 +36,9 @@ public record ValidSegment(
     /** Validators keep their buffers. They are pooled, not thread-local, because HTTP requests run on virtual threads. */
     private static final Queue<SegmentValidator> IDLE_VALIDATORS = new ArrayBlockingQueue<>(16);
 
+    /** A validator whose buffers may have grown beyond this is not pooled. */
+    private static final long MAX_POOLED_WORD_COUNT = 1 << 18;
+
     public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
         this(bytes, transactionCount, tables, null);
     }
@@ -54,18 +57,28 @@ public record ValidSegment(
             ChangeSegment segment, Catalog catalog, String userName, Consumer<CatalogRelation> tableCheck) {
         SegmentValidator validator =
                 Objects.requireNonNullElseGet(IDLE_VALIDATORS.poll(), SegmentValidator::forUntrustedInput);
-        ValidSegment valid = validate(segment, validator, id -> {
+        IntFunction<TableDefinition> tables = id -> {
             CatalogRelation relation = catalog.getRelation(id);
             tableCheck.accept(relation);
             return getWritableTable(catalog, userName, relation.name());
-        });
-        IDLE_VALIDATORS.offer(validator);
+        };
+        SegmentSummary summary = validator.validate(segment, tables);
+        ValidSegment valid = create(segment, summary, tables);
+        if (valid.tables.stream()
+                .allMatch(
+                        table -> (long) summary.changeCount() * table.columns().size() <= MAX_POOLED_WORD_COUNT)) {
+            IDLE_VALIDATORS.offer(validator);
+        }
         return valid.withUser(userName);
     }
 
     static ValidSegment validate(
             ChangeSegment segment, SegmentValidator validator, IntFunction<TableDefinition> tables) {
-        SegmentSummary summary = validator.validate(segment, tables);
+        return create(segment, validator.validate(segment, tables), tables);
+    }
+
+    private static ValidSegment create(
+            ChangeSegment segment, SegmentSummary summary, IntFunction<TableDefinition> tables) {
         if (summary.transactionCount() == 0) {
             throw new LockstepException(ErrorCode.PROTOCOL_VIOLATION, "a segment must hold at least one transaction");
         }
