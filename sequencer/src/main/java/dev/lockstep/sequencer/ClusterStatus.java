@@ -4,7 +4,7 @@ import dev.lockstep.transport.Address;
 import java.util.List;
 
 /**
- * The sequencer leader's view of the cluster. After a leader change, {@code nodes} fills up as heartbeats arrive.
+ * The sequencer leader's view of the cluster. After a leader change, a node is down until its heartbeat arrives.
  *
  * @param latestTimestamp the newest committed timestamp
  * @param completedTimestamp the newest timestamp that the workers have reported complete

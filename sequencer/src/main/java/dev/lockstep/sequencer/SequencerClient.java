@@ -235,6 +235,11 @@ public final class SequencerClient {
         return readFromLeader(SequencerProtocol.GET_STATUS, new Empty());
     }
 
+    /** Removes a node from the status as soon as it is down. */
+    public CompletableFuture<Empty> retireNode(Address node) {
+        return channel.call(SequencerProtocol.RETIRE_NODE, () -> node, Policy.WRITE);
+    }
+
     /** Starts moving a log node's blobs to the others. It may be stopped once its state is {@code DRAINED}. */
     public CompletableFuture<Void> drainLogNode(Address node) {
         return channel.call(SequencerProtocol.DRAIN_LOG_NODE, () -> node, Policy.WRITE)

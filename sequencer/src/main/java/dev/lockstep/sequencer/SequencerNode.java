@@ -199,6 +199,9 @@ public final class SequencerNode {
             }
         });
         serve(
+                SequencerProtocol.RETIRE_NODE,
+                (leader, node) -> leader.retireNode(node).thenApply(_ -> new Empty()));
+        serve(
                 SequencerProtocol.DRAIN_LOG_NODE,
                 (leader, node) -> leader.drainLogNode(node).thenApply(_ -> new Empty()));
     }

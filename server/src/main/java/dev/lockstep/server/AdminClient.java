@@ -60,16 +60,28 @@ public final class AdminClient implements AutoCloseable {
 
     /** Starts moving a node's data to the others, and returns whether it may be stopped. It is idempotent. */
     public boolean drainNode(NodeStatus node) {
+        boolean isDrained = moveData(node);
+        if (isDrained) {
+            call(() -> sequencers.retireNode(node.address()));
+        }
+        return isDrained;
+    }
+
+    private boolean moveData(NodeStatus node) {
         Address address = node.address();
         return switch (node.descriptor().role()) {
             case WORKER -> {
                 call(() -> coordinator.setDraining(address, true));
                 WorkerClusterStatus.Worker worker = fetchWorkerStatus().findWorker(address);
-                yield worker != null && worker.state() == WorkerClusterStatus.State.DRAINED;
+                yield worker == null
+                        ? node.state() == NodeStatus.State.DOWN
+                        : worker.state() == WorkerClusterStatus.State.DRAINED;
             }
             case LOG -> {
                 call(() -> sequencers.drainLogNode(address));
-                yield findNode(address.toString()).state() == NodeStatus.State.DRAINED;
+                // The other log nodes repair the copies of a dead one.
+                yield node.state() == NodeStatus.State.DOWN
+                        || findNode(address.toString()).state() == NodeStatus.State.DRAINED;
             }
             case GATEWAY -> true;
             case SEQUENCER ->

@@ -42,6 +42,7 @@ public final class Leadership {
     private final int term;
     private final TimestampIssuer issuer;
     private final NodeDirectory directory;
+    private final NodeRegistry registry;
     private final Cancellable membershipTimer;
     private long gatewayCount;
     private CompletableFuture<Boolean> viewUpdate = completedFuture(true);
@@ -60,6 +61,7 @@ public final class Leadership {
         this.followers = followers;
         this.term = replica.getLeaderTerm();
         this.directory = new NodeDirectory(environment.getClock());
+        this.registry = new NodeRegistry(replica, state, directory);
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
         this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
@@ -112,7 +114,11 @@ public final class Leadership {
                 followers.getCompletedTimestamp(),
                 state.getWorkerState().replayFloorTimestamp(),
                 state.getCatalogs().getNewest().version(),
-                getNodes());
+                registry.listNodes(getNodes()));
+    }
+
+    public CompletableFuture<Boolean> retireNode(Address node) {
+        return registry.retireNode(node);
     }
 
     /**
@@ -144,6 +150,7 @@ public final class Leadership {
     }
 
     private void updateMembers() {
+        registry.updateNodes();
         gatewayCount = directory.countNodes(NodeRole.GATEWAY);
         List<LogMember> members =
                 LogMembership.computeMembers(state.getLogView(), directory, configuration.logNodeTimeout());

@@ -121,6 +121,7 @@ public final class SequencerProtocol {
             RpcType.of(208, Lane.BULK, Empty.class, FenceResponse.class);
     public static final RpcType<Empty, ClusterStatus> GET_STATUS =
             RpcType.of(209, Lane.LIVE, Empty.class, ClusterStatus.class);
+    public static final RpcType<Address, Empty> RETIRE_NODE = RpcType.of(211, Lane.LIVE, Address.class, Empty.class);
     public static final RpcType<Address, Empty> DRAIN_LOG_NODE = RpcType.of(210, Lane.LIVE, Address.class, Empty.class);
     public static final RpcType<Command.FenceStream, CommandResponse> FENCE_STREAM =
             RpcType.of(230, Lane.LIVE, Command.FenceStream.class, CommandResponse.class);

@@ -4,6 +4,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
@@ -34,6 +35,10 @@ public sealed interface Command {
 
     /** Replaces the log nodes' membership if {@code view} is the next version. */
     record UpdateLogView(LogView view) implements Command {}
+
+    /** Changes the list of the nodes that have joined. */
+    @Tag(40)
+    record UpdateNodes(List<KnownNode> changed, List<Address> removed) implements Command {}
 
     /** Refuses all further entries of a stream, unless its producer has applied {@code sequence}. */
     @Tag(20)

@@ -24,13 +24,16 @@ import dev.lockstep.sequencer.state.SnapshotPart.CatalogVersion;
 import dev.lockstep.sequencer.state.SnapshotPart.ProducerPage;
 import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
 import dev.lockstep.sequencer.state.SnapshotPart.Summary;
+import dev.lockstep.transport.Address;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private static final int ESTIMATED_ENTRY_BYTES = 100;
 
     private final BatchInterval batchInterval = new BatchInterval();
+    private final Map<Address, KnownNode> knownNodes = new TreeMap<>();
 
     /** The first timestamp of the log, which identifies the cluster, or 0. */
     private long firstTimestamp;
@@ -77,6 +81,10 @@ public final class SequencerState implements ReplicatedStateMachine {
     /** Returns for how long clients should collect requests. This estimate is not part of the replicated state. */
     public long getBatchMillis(long gatewayCount) {
         return batchInterval.getMillis(gatewayCount);
+    }
+
+    public Map<Address, KnownNode> getKnownNodes() {
+        return knownNodes;
     }
 
     public LogView getLogView() {
@@ -172,6 +180,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             case CommitTimestamp commit -> commitTimestamp(commit);
             case UpdateWorkerState update -> updateWorkerState(update);
             case UpdateLogView(LogView view) -> updateLogView(view);
+            case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
             case Command.FenceStream fence ->
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
@@ -193,6 +202,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 workerState,
                 releasedBlobs,
                 sessions.getSessions()));
+        parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
         parts.addAll(catalogs.takeSnapshot());
         return Stream.of(
                         parts.stream().map(SnapshotPart.CODEC::encode).toList(),
@@ -209,6 +219,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case Summary summary -> installSummary(summary);
                 case CatalogVersion version -> catalogs.addVersion(version);
                 case SnapshotPart.CatalogPage page -> catalogs.addPage(page);
+                case SnapshotPart.NodePage page -> updateNodes(page.nodes(), List.of());
                 case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
@@ -239,6 +250,13 @@ public final class SequencerState implements ReplicatedStateMachine {
         records = new RecordLog(summary.truncatedTimestamp());
         producers = new ProducerTable();
         catalogs = new CatalogHistory();
+        knownNodes.clear();
+    }
+
+    private boolean updateNodes(List<KnownNode> changed, List<Address> removed) {
+        changed.forEach(node -> knownNodes.put(node.address(), node));
+        removed.forEach(knownNodes::remove);
+        return true;
     }
 
     private boolean commitTimestamp(CommitTimestamp commit) {

@@ -37,6 +37,9 @@ sealed interface SnapshotPart {
             List<CatalogVersion> versions, Map<String, byte[]> entries, List<RemovedCatalogEntry> removedTables)
             implements SnapshotPart {}
 
+    @Tag(40)
+    record NodePage(List<KnownNode> nodes) implements SnapshotPart {}
+
     record RecordPage(List<RecordLog.StoredRecord> records) implements SnapshotPart {}
 
     record ProducerPage(List<ProducerTable.StoredProducer> producers) implements SnapshotPart {}
