@@ -80,17 +80,14 @@ public final class LockstepClient implements AutoCloseable {
         return awaitResult(queryAsync(queries, options));
     }
 
-    /** Runs all queries at one timestamp. Calls are pipelined, and repeated on another gateway after a failure. */
+    /** Runs all queries at one timestamp. Calls are pipelined, and repeated on another gateway after a failure.
+     * Canceling the future, like a timeout, stops the queries on the gateway. */
     public CompletableFuture<QueryResult> queryAsync(List<String> queries, QueryOptions options) {
-        return requests.sendRead(
-                        id -> new Message.Query(
-                                id,
-                                queries,
-                                options.asOfTimestamp(),
-                                options.maxStalenessMillis(),
-                                getHighestTimestamp()),
-                        requestTimeout)
-                .thenApply(this::toQueryResult);
+        CompletableFuture<RequestChannel.Reply> reply = requests.sendRead(
+                id -> new Message.Query(
+                        id, queries, options.asOfTimestamp(), options.maxStalenessMillis(), getHighestTimestamp()),
+                requestTimeout);
+        return RequestChannel.forwardCancellation(reply.thenApply(this::toQueryResult), reply);
     }
 
     /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped. */

@@ -34,6 +34,7 @@ final class RequestChannel implements Connection.Handler {
         final boolean isRead;
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
         final List<Message.EncodedRows> pages = new ArrayList<>();
+        long id;
         boolean isSent;
         long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
 
@@ -70,7 +71,34 @@ final class RequestChannel implements Connection.Handler {
         } catch (LockstepException closed) {
             request.reply.completeExceptionally(closed);
         }
-        return request.reply.copy();
+        CompletableFuture<Reply> result = request.reply.copy();
+        result.whenComplete((_, _) -> {
+            if (result.isCancelled() && !eventLoop.isShuttingDown()) {
+                eventLoop.execute(() -> abandonRequest(
+                        request, new LockstepException(ErrorCode.QUERY_CANCELED, "the future was canceled")));
+            }
+        });
+        return result;
+    }
+
+    /** Returns {@code derived}, whose cancellation now also cancels {@code source}. */
+    static <T> CompletableFuture<T> forwardCancellation(CompletableFuture<T> derived, CompletableFuture<?> source) {
+        derived.whenComplete((_, _) -> {
+            if (derived.isCancelled()) {
+                source.cancel(false);
+            }
+        });
+        return derived;
+    }
+
+    /** Fails a request, and stops its statement on the gateway. */
+    private void abandonRequest(Request request, LockstepException failure) {
+        if (request.reply.completeExceptionally(failure)
+                && request.isSent
+                && connection != null
+                && connection.isOpen()) {
+            connection.send(new Message.Cancel(request.id));
+        }
     }
 
     private void addRequest(Request request, Duration timeout) {
@@ -91,6 +119,7 @@ final class RequestChannel implements Connection.Handler {
             return;
         }
         long requestId = ++lastRequestId;
+        request.id = requestId;
         requestsById.put(requestId, request);
         var timer = eventLoop.schedule(() -> expireRequest(request, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
         request.reply.whenComplete((_, _) -> {
@@ -111,8 +140,10 @@ final class RequestChannel implements Connection.Handler {
     private void expireRequest(Request request, Duration timeout) {
         if (request.isRead || !request.isSent) {
             String reason = lastFailure == null ? "" : "; last failure: " + lastFailure.getMessage();
-            request.reply.completeExceptionally(new LockstepException(
-                    ErrorCode.TIMEOUT, "no reply within requestTimeout=" + timeout + reason, lastFailure));
+            abandonRequest(
+                    request,
+                    new LockstepException(
+                            ErrorCode.TIMEOUT, "no reply within requestTimeout=" + timeout + reason, lastFailure));
         }
     }
 

@@ -30,9 +30,11 @@ final class RequestChannels {
     CompletableFuture<Reply> sendRead(LongFunction<Message> messageFactory, Duration timeout) {
         int index = findLeastLoadedIndex();
         outstandingCounts.incrementAndGet(index);
-        return channels.get(index)
-                .sendRead(messageFactory, timeout)
-                .whenComplete((_, _) -> outstandingCounts.decrementAndGet(index));
+        CompletableFuture<Reply> reply = channels.get(index).sendRead(messageFactory, timeout);
+        return RequestChannel.forwardCancellation(
+                reply.whenComplete((_, _) -> outstandingCounts.decrementAndGet(index))
+                        .copy(),
+                reply);
     }
 
     CompletableFuture<Reply> sendWrite(LongFunction<Message> messageFactory, Duration timeout) {

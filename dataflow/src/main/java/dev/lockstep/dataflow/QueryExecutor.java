@@ -4,12 +4,12 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.OperatorFactory;
 import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.operator.ConstantOperator;
-import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
@@ -23,7 +23,6 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.memory.MemoryBudget;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,23 +39,17 @@ public final class QueryExecutor implements AutoCloseable {
     /** Every row on the heap passes through a buffer. With copies, and arrays that double, it takes this multiple. */
     private static final int HEAP_BYTES_PER_BUFFER_BYTE = 2;
 
-    private static final int CHUNKS_PER_NATIVE_CHECK = 16;
-
-    private final QueryMemory.Reservation reservation;
     private final ShardContext context;
     private final Graph graph;
+    private final Batch result;
     private final Map<Integer, StreamOperator> inputs = new HashMap<>();
-    private long chunkCount;
-    private long nativeBytes;
 
     /**
      * Prepares a plan that has one sink and reads no base table.
      *
      * @param timestamp the value of {@code now()}
-     * @param reservation is kept up to date with the memory in use; the caller closes it
      */
-    public QueryExecutor(PhysicalPlan plan, long timestamp, ValuePool pool, QueryMemory.Reservation reservation) {
-        this.reservation = reservation;
+    public QueryExecutor(PhysicalPlan plan, long timestamp, ValuePool pool) {
         StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
         store.beginStep(timestamp);
         context = new ShardContext(
@@ -67,7 +60,7 @@ public final class QueryExecutor implements AutoCloseable {
                 new Scratch(),
                 new ErrorCounts(store),
                 new OperatorTimer(),
-                this::checkMemory);
+                () -> WorkBudget.chargeCurrent(Scratch.CHUNK_ROWS * WorkBudget.UNITS_PER_ROW));
         OperatorFactory factory = new OperatorFactory(context, new Outboxes(1, pool), null);
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         for (PhysicalNode node : plan.nodes()) {
@@ -79,7 +72,10 @@ public final class QueryExecutor implements AutoCloseable {
         }
         graph = new Graph(plan, operators, Set.of(), false);
         graph.assumeSingleTimestamp();
-        graph.getSinks().getFirst().startPublishing();
+        SinkOperator sink = graph.getSinks().getFirst();
+        result = new Batch(sink.getContext().getNode().valueTypes().size());
+        sink.startPublishing();
+        sink.setCollector(result::appendAll);
     }
 
     /** Adds any number of rows to an input. Their handles belong to the executor's pool. */
@@ -109,21 +105,19 @@ public final class QueryExecutor implements AutoCloseable {
             throw new LockstepException(
                     errors.getFirst().code(), errors.getFirst().getMessage());
         }
-        SinkOperator sink = graph.getSinks().getFirst();
-        List<ViewDelta> deltas = new ArrayList<>();
-        sink.takeDeltas(deltas);
-        return deltas.isEmpty()
-                ? new Batch(sink.getContext().getNode().valueTypes().size())
-                : deltas.getFirst().decodeRows(context.getPool());
+        return result;
     }
 
-    private void checkMemory() {
-        if (++chunkCount % CHUNKS_PER_NATIVE_CHECK == 0) {
-            nativeBytes = context.store().getSizeBytes();
-        }
-        long bufferBytes = context.scratch().getPeakBufferBytes();
-        reservation.setUsage(
-                HEAP_BYTES_PER_BUFFER_BYTE * (bufferBytes + context.getPool().getSizeBytes()), nativeBytes);
+    /** Returns the heap that the operators' buffers and the pool take, with their temporary copies. */
+    public long getHeapBytes() {
+        return HEAP_BYTES_PER_BUFFER_BYTE
+                * (context.scratch().getPeakBufferBytes()
+                        + result.getCapacityBytes()
+                        + context.getPool().getSizeBytes());
+    }
+
+    public long getNativeBytes() {
+        return context.store().getSizeBytes();
     }
 
     /** Frees the operators' state and releases their handles. */

@@ -42,26 +42,14 @@ final class QueryExecutorTest {
 
     @Test
     void extremaAndTopRowsStreamWithinASmallBudget() {
-        QueryMemory memory = new QueryMemory(1 << 20, 1 << 20);
+
         AggregateCall maximum = AggregateCall.of(AggregateFunction.MAX, number(0), DataType.BIGINT);
-        assertThat(runQuery(memory, 500_000, new Operator.OrderedAggregate(0, List.of(maximum))))
+        assertThat(runQuery(500_000, new Operator.OrderedAggregate(0, List.of(maximum))))
                 .containsExactly(499_999L);
         assertThat(runQuery(
-                        memory,
                         500_000,
                         new Operator.TopK(List.of(), List.of(new SortKey(number(0), true, false)), 1, 2, false)))
                 .containsExactlyInAnyOrder(499_998L, 499_997L);
-    }
-
-    @Test
-    void queriesShareOneBudgetAndReleaseIt() {
-        QueryMemory memory = new QueryMemory(8 << 20, 8 << 20);
-        assertFails(ErrorCode.LIMIT_EXCEEDED, () -> runQuery(memory, 500_000, new Operator.Aggregate()));
-        try (QueryMemory.Reservation other = memory.openReservation()) {
-            other.setUsage(8 << 20, 0);
-            assertFails(ErrorCode.OVERLOADED, () -> runQuery(memory, 10_000, new Operator.Aggregate()));
-        }
-        assertThat(runQuery(memory, 10_000, new Operator.Aggregate())).hasSize(10_000);
     }
 
     private static void assertFails(ErrorCode code, Runnable query) {
@@ -74,7 +62,6 @@ final class QueryExecutorTest {
     /** Counts the numbers below {@code limit} that satisfy {@code predicate}. */
     private static long countRows(Expression predicate, int limit) {
         return Iterables.getOnlyElement(runQuery(
-                QueryMemory.PROCESS,
                 limit,
                 new Operator.Filter(predicate, false),
                 new Operator.Combine(List.of(), List.of(), false),
@@ -82,7 +69,7 @@ final class QueryExecutorTest {
     }
 
     /** Passes the numbers below {@code limit} through the operators, and returns the first column of the result. */
-    private static List<Long> runQuery(QueryMemory memory, int limit, Operator... operators) {
+    private static List<Long> runQuery(int limit, Operator... operators) {
         PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
         PhysicalNode node = builder.addSource(new Operator.Input(0), List.of(DataType.BIGINT));
         for (Operator operator : operators) {
@@ -91,10 +78,11 @@ final class QueryExecutorTest {
         builder.add(PlanFixtures.createSink(0, List.of(number(0)), List.of(), false), node);
         Batch numbers = new Batch(1);
         LongStream.range(0, limit).forEach(value -> numbers.appendRow(new long[] {value}, 1));
-        try (QueryMemory.Reservation reservation = memory.openReservation();
-                QueryExecutor executor = new QueryExecutor(builder.build(), 1, new ValuePool(), reservation)) {
+        try (QueryExecutor executor = new QueryExecutor(builder.build(), 1, new ValuePool())) {
             executor.addInput(0, numbers);
             Batch result = executor.finish();
+            assertThat(executor.getHeapBytes()).isLessThanOrEqualTo(1 << 20);
+            assertThat(executor.getNativeBytes()).isLessThanOrEqualTo(1 << 20);
             assertThat(Arrays.stream(result.getWeights(), 0, result.getRowCount()))
                     .allMatch(weight -> weight == 1);
             return Longs.asList(Arrays.copyOf(result.getColumn(0), result.getRowCount()));

@@ -4,10 +4,13 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.StatementResult.Command;
 import dev.lockstep.query.StatementResult.Rows;
+import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.query.read.Explainer;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.read.TextRows;
@@ -25,7 +28,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one connection's statements. Its methods block, and only {@link #cancel} may be called concurrently.
+ * Runs one connection's statements. Its methods block, and only {@link #cancel} and {@link #cancelAll} may be called concurrently.
  *
  * <p>As in PostgreSQL, statements outside a block form an implicit transaction that {@link #sync} commits. A failure
  * rolls an implicit transaction back, and leaves a block {@link TransactionStatus#FAILED}.
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlSession {
     private final Backend backend;
     private final String userName;
-    private final Waiter waiter = new Waiter();
+    private final Waiter waiter;
     private final SessionSettings settings = new SessionSettings();
     private final SessionBinder binder;
     private final PendingWrites writes;
@@ -45,6 +48,11 @@ public final class SqlSession {
 
     /** The caller has authenticated {@code userName}. */
     public SqlSession(Backend backend, String userName) {
+        this(backend, userName, QueryResources.PROCESS);
+    }
+
+    public SqlSession(Backend backend, String userName, QueryResources resources) {
+        this.waiter = new Waiter(resources, userName, this::checkUserExists);
         this.backend = backend;
         this.userName = userName;
         this.binder = new SessionBinder(backend, waiter, userName, settings);
@@ -88,6 +96,11 @@ public final class SqlSession {
         seenTimestamp = Math.max(seenTimestamp, timestamp);
     }
 
+    /** Parses a text under the limits of a statement. The caller reserves the memory of what it keeps. */
+    public ParsedScript parseScript(String text) {
+        return runStatement(() -> new ParsedScript(SqlParser.parse(text), WorkBudget.getCurrentRetainedBytes()));
+    }
+
     /** Resolves parameter types and result columns. A declared type of UNKNOWN is inferred. */
     public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
         return runStatement(() -> {
@@ -118,41 +131,50 @@ public final class SqlSession {
 
     /** Runs SELECT statements at one timestamp and returns it. {@code handler} reads each result, in order. */
     public long executeQueries(List<String> queries, ReadOptions options, Consumer<Rows> handler) {
-        long timestamp = runStatement(() -> {
-            Snapshot snapshot = null;
-            for (String query : queries) {
+        Snapshot snapshot = null;
+        for (String query : queries) {
+            snapshot = runStatement(() -> {
                 Select select = bindSelect(query, options);
-                snapshot = acquireSnapshot(select, options);
-                Rows rows = runSelect(select, options);
-                try (var _ = rows.cursor()) {
-                    handler.accept(rows);
-                }
-            }
-            return (snapshot != null ? snapshot : openTransaction().acquireSnapshot(options)).timestamp();
-        });
+                Snapshot acquired = acquireSnapshot(select, options);
+                readResult(runSelect(select, options), handler);
+                return acquired;
+            });
+        }
+        long timestamp = (snapshot != null
+                        ? snapshot
+                        : runStatement(() -> openTransaction().acquireSnapshot(options)))
+                .timestamp();
         sync();
         return timestamp;
     }
 
     /** Runs a script as one simple query and commits it. {@code handler} reads each result's rows, in order. */
     public void executeScript(String script, Consumer<Rows> handler) {
-        runStatement(() -> {
-            for (ParsedStatement parsed : SqlParser.parse(script)) {
-                switch (dispatch(parsed, List.of())) {
-                    case Command _ -> {}
-                    case Rows rows -> {
-                        try (var _ = rows.cursor()) {
-                            handler.accept(rows);
-                        }
+        ParsedScript parsedScript = parseScript(script);
+        try (QueryMemory.Reservation reservation = waiter.openHeapReservation()) {
+            for (ParsedStatement parsed : parsedScript.statements()) {
+                runStatement(() -> {
+                    reservation.resize(parsedScript.sizeBytes());
+                    switch (dispatch(parsed, List.of())) {
+                        case Command _ -> {}
+                        case Rows rows -> readResult(rows, handler);
+                        default ->
+                            throw LockstepException.format(
+                                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                                    "\"%s\" needs a PostgreSQL connection",
+                                    parsed.text());
                     }
-                    default ->
-                        throw LockstepException.format(
-                                ErrorCode.FEATURE_NOT_SUPPORTED, "\"%s\" needs a PostgreSQL connection", parsed.text());
-                }
+                    return this;
+                });
             }
-            return this;
-        });
+        }
         sync();
+    }
+
+    private static void readResult(Rows rows, Consumer<Rows> handler) {
+        try (var _ = rows.cursor()) {
+            handler.accept(rows);
+        }
     }
 
     /** Commits the implicit transaction, if one is open. */
@@ -174,10 +196,22 @@ public final class SqlSession {
         waiter.cancel();
     }
 
+    /** Makes the running statement and every later one fail with QUERY_CANCELED, once the client is gone. */
+    public void cancelAll() {
+        waiter.cancelAll();
+    }
+
+    private void checkUserExists() {
+        if (backend.getCachedCatalog().findUser(userName) == null
+                && waiter.await(backend.fetchCatalog()).findUser(userName) == null) {
+            throw LockstepException.format(ErrorCode.PERMISSION_DENIED, "user \"%s\" does not exist", userName);
+        }
+    }
+
     private <T> T runStatement(Supplier<T> action) {
         restartStatementTimer();
         try {
-            return action.get();
+            return waiter.runStatement(action);
         } catch (RuntimeException failure) {
             abort();
             throw failure;

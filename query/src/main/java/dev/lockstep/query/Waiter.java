@@ -1,24 +1,99 @@
 package dev.lockstep.query;
 
+import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.WorkBudget;
+import dev.lockstep.query.budget.HeapReserve;
+import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.query.budget.QueryResources;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Blocks a session's thread on futures, subject to cancellation and the statement timeout. */
+/**
+ * Controls the thread of a session's current statement: it blocks on futures and runs computations, both subject to
+ * cancellation and the statement timeout, and the latter also to the user's share of the {@link QueryResources}.
+ */
 public final class Waiter {
+    /** A statement that computes for less than this never waits for the {@link CpuQuota}. */
+    private static final long TIME_SLICE_NANOS = 2_000_000;
+
+    /** A longer time between two checks was mostly spent blocked, such as on the client's socket. */
+    private static final long MAX_CHECK_INTERVAL_NANOS = 10_000_000;
+
+    private static final int STATEMENTS_PER_YIELD = 32;
+
+    private final QueryResources resources;
+    private final String userName;
+    private final Runnable accessCheck;
+    private volatile boolean isClosed;
+    private long lastCheckNanos;
+    private long sliceNanos;
+    private int statementCount;
     private volatile boolean isCanceled;
     private volatile @Nullable CompletableFuture<?> awaited;
     private long startNanos;
     private long timeoutNanos = Long.MAX_VALUE;
 
+    /** @param accessCheck runs after each time slice, and may throw a {@link LockstepException} */
+    public Waiter(QueryResources resources, String userName, Runnable accessCheck) {
+        this.resources = resources;
+        this.userName = userName;
+        this.accessCheck = accessCheck;
+        beginStatement(0);
+    }
+
+    /** Opens an empty reservation of the user's heap memory, which the caller closes. */
+    public QueryMemory.Reservation openHeapReservation() {
+        return resources.heap().openReservation(userName);
+    }
+
+    public QueryMemory.Reservation openNativeReservation() {
+        return resources.nativeMemory().openReservation(userName);
+    }
+
+    /**
+     * Runs one statement as a computation, and reserves the memory that it charges as retained until it returns. The thread
+     * yields between statements, so that a long script of short ones does not keep its carrier.
+     */
+    @SuppressWarnings("ThreadPriorityCheck")
+    public <T> T runStatement(Supplier<T> statement) {
+        checkCanceled();
+        if (++statementCount % STATEMENTS_PER_YIELD == 0) {
+            Thread.yield();
+        }
+        try (QueryMemory.Reservation reservation = openHeapReservation()) {
+            return runComputation(statement, reservation::resize);
+        }
+    }
+
+    /**
+     * Runs a computation under a {@link WorkBudget}, and throws the reason if it is aborted.
+     *
+     * @param memoryCheck gets the bytes charged as retained so far, at each check
+     */
+    public <T> T runComputation(Supplier<T> computation, LongConsumer memoryCheck) {
+        WorkBudget budget = new WorkBudget(() -> {
+            memoryCheck.accept(WorkBudget.getCurrentRetainedBytes());
+            checkProgress();
+        });
+        try {
+            return budget.call(computation);
+        } catch (AbortedException aborted) {
+            throw aborted.getReason();
+        }
+    }
+
     /** Forgets an earlier cancellation. A timeoutMillis of 0 disables the timeout. */
-    void beginStatement(long timeoutMillis) {
+    public void beginStatement(long timeoutMillis) {
         isCanceled = false;
         startNanos = System.nanoTime();
+        lastCheckNanos = startNanos;
         timeoutNanos = timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     }
 
@@ -31,8 +106,17 @@ public final class Waiter {
         }
     }
 
+    /** Cancels the current statement and every later one. Thread-safe. */
+    public void cancelAll() {
+        isClosed = true;
+        cancel();
+    }
+
     /** Throws QUERY_CANCELED if the statement was canceled or has timed out. */
     public void checkCanceled() {
+        if (isClosed) {
+            throw createCanceledError("a closed connection");
+        }
         if (isCanceled || getRemainingNanos() <= 0) {
             throw createCanceledError(isCanceled ? "user request" : "statement timeout");
         }
@@ -41,6 +125,7 @@ public final class Waiter {
     public <T> T await(CompletableFuture<T> future) {
         CompletableFuture<T> copy = future.copy();
         awaited = copy;
+        long waitStartNanos = System.nanoTime();
         try {
             checkCanceled();
             // A timed wait costs a virtual thread a timer, and a wake-up of the timer thread.
@@ -54,6 +139,7 @@ public final class Waiter {
             throw createCanceledError("shutdown");
         } finally {
             awaited = null;
+            lastCheckNanos += System.nanoTime() - waitStartNanos;
         }
     }
 
@@ -68,6 +154,35 @@ public final class Waiter {
             throw new LockstepException(
                     ErrorCode.OUTCOME_UNKNOWN, failure.getMessage() + "; the commit may still take effect", failure);
         }
+    }
+
+    private void checkProgress() {
+        try {
+            checkCanceled();
+            long nowNanos = System.nanoTime();
+            sliceNanos += Math.min(nowNanos - lastCheckNanos, MAX_CHECK_INTERVAL_NANOS);
+            lastCheckNanos = nowNanos;
+            if (sliceNanos >= TIME_SLICE_NANOS) {
+                finishSlice();
+            }
+        } catch (LockstepException reason) {
+            throw new AbortedException(reason);
+        }
+    }
+
+    /** Gives up the carrier thread, which the scheduler of virtual threads never takes back by itself. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private void finishSlice() {
+        long sleepNanos = resources.cpu().chargeSlice(userName, sliceNanos, lastCheckNanos);
+        sliceNanos = 0;
+        accessCheck.run();
+        HeapReserve.checkHeap();
+        if (sleepNanos > 0) {
+            await(new CompletableFuture<Boolean>().completeOnTimeout(true, sleepNanos, TimeUnit.NANOSECONDS));
+        } else {
+            Thread.yield();
+        }
+        lastCheckNanos = System.nanoTime();
     }
 
     private long getRemainingNanos() {

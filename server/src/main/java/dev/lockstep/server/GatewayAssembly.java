@@ -8,6 +8,9 @@ import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.pgwire.PgwireOptions;
 import dev.lockstep.pgwire.PgwireServer;
 import dev.lockstep.plan.catalog.SecretCipher;
+import dev.lockstep.query.budget.CpuQuota;
+import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
@@ -15,11 +18,14 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.transport.runtime.NodeOptions;
 import dev.lockstep.worker.client.WorkerClient;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 
 /** Starts a gateway's core, its connectors and the servers on its three client ports. */
 final class GatewayAssembly {
@@ -46,6 +52,7 @@ final class GatewayAssembly {
                             new NodeMetrics(messenger, sequencer, metrics));
                 })
                 .join();
+        registerQueryMetrics(metrics);
         Gateway gateway = components.gateway();
         gateway.setSecretCipher(new SecretCipher(options.secret()));
         ConnectorSupervisor.start(
@@ -70,5 +77,22 @@ final class GatewayAssembly {
                         settings.maxConnectionCount(),
                         settings.threadCount()),
                 components.metrics());
+    }
+
+    private static void registerQueryMetrics(MeterRegistry metrics) {
+        QueryResources resources = QueryResources.PROCESS;
+        Map.of("heap", resources.heap(), "native", resources.nativeMemory()).forEach((kind, memory) -> {
+            Tags tags = Tags.of("kind", kind);
+            metrics.gauge("lockstep.gateway.query.memory.bytes", tags, memory, QueryMemory::getUsedBytes);
+            metrics.gauge("lockstep.gateway.query.memory.limit.bytes", tags, memory, QueryMemory::getLimitBytes);
+            metrics.more()
+                    .counter("lockstep.gateway.query.memory.refusals", tags, memory, QueryMemory::getRefusalCount);
+        });
+        metrics.more()
+                .counter(
+                        "lockstep.gateway.query.cpu.seconds",
+                        Tags.empty(),
+                        resources.cpu(),
+                        CpuQuota::getChargedSeconds);
     }
 }

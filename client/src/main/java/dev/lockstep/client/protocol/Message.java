@@ -44,6 +44,9 @@ public sealed interface Message {
 
     record ProducerState(long requestId, long lastSequence) implements Message {}
 
+    /** Client: stops a {@link Query} whose result it no longer needs. The request still gets its reply. */
+    record Cancel(long requestId) implements Message {}
+
     /** Client: reads all queries at one timestamp. */
     record Query(
             long requestId,

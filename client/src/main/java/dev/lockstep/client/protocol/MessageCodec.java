@@ -6,6 +6,7 @@ import dev.lockstep.client.protocol.Message.Acknowledgment;
 import dev.lockstep.client.protocol.Message.AlreadyApplied;
 import dev.lockstep.client.protocol.Message.Append;
 import dev.lockstep.client.protocol.Message.Authentication;
+import dev.lockstep.client.protocol.Message.Cancel;
 import dev.lockstep.client.protocol.Message.DeclareTable;
 import dev.lockstep.client.protocol.Message.DescribeTable;
 import dev.lockstep.client.protocol.Message.EncodedRows;
@@ -131,6 +132,11 @@ public final class MessageCodec {
                 ProducerState.class,
                 (message, out) -> out.writeVarint(message.requestId()).writeVarint(message.lastSequence()),
                 in -> new ProducerState(in.readVarint(), in.readVarint()));
+        registerType(
+                18,
+                Cancel.class,
+                (message, out) -> out.writeVarint(message.requestId()),
+                in -> new Cancel(in.readVarint()));
         registerType(14, Query.class, MessageCodec::writeQuery, MessageCodec::readQuery);
         registerType(
                 15,

@@ -28,6 +28,7 @@ class MessageCodecTest {
             new Message.GetProducer(4, "payments"),
             new Message.ProducerState(4, 9),
             new Message.Query(5, List.of("SELECT 1", "SELECT 'é'"), null, 100L, 7),
+            new Message.Cancel(5),
             new Message.Execute(6, "COMMIT"),
             new Message.ResultPage(5, ROWS),
             new Message.ResultEnd(5, 8, List.of(COLUMNS, List.of())),

@@ -4,6 +4,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.function.Invocation;
 import dev.lockstep.expression.function.Representation;
 import java.util.Arrays;
@@ -38,6 +39,7 @@ final class InvocationEvaluator implements Evaluator {
 
     @Override
     public long evaluate(long[] row) {
+        WorkBudget.chargeCurrent(WorkBudget.UNITS_PER_ROW);
         boolean hasNullOperand = false;
         for (int index = 0; index < operands.length; index++) {
             words[index] = operands[index].evaluate(row);

@@ -13,6 +13,7 @@ import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.auth.ScramExchange;
+import dev.lockstep.query.budget.QueryMemory;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +21,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,12 +80,15 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     @Override
     public void fetchCatalog(Consumer<Catalog> continuation) {
-        context.gateway()
-                .fetchCatalog()
-                .thenAcceptAsync(
-                        catalog -> {
+        runWhenDone(context.gateway().fetchCatalog(), continuation);
+    }
+
+    /** Passes the result of future to continuation on the event loop. Any failure ends the connection. */
+    <T> void runWhenDone(CompletableFuture<T> future, Consumer<T> continuation) {
+        future.thenAcceptAsync(
+                        result -> {
                             if (state != State.FAILED) {
-                                continuation.accept(catalog);
+                                continuation.accept(result);
                             }
                         },
                         channel.eventLoop())
@@ -179,9 +184,16 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
             scram = null;
             state = State.AUTHENTICATED;
             decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
+            reserveFramesFor(userName);
         } else {
             throw new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the connection must authenticate first");
         }
+    }
+
+    private void reserveFramesFor(String holderName) {
+        QueryMemory.Reservation frameBuffer = ConnectionContext.openReservation(holderName);
+        decoder.setPartialFrameListener(frameBuffer::resize);
+        channel.closeFuture().addListener(_ -> frameBuffer.close());
     }
 
     private void sendChallenge(Catalog catalog, Message.Hello hello) {
@@ -199,6 +211,8 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         } else if (state == State.STREAMING) {
             throw Connection.createUnexpectedMessageError(message);
         } else if (message instanceof Message.OpenProducer open) {
+            // A share of its own keeps the same user's queries from refusing a producer.
+            reserveFramesFor(userName + " (producer)");
             state = State.STREAMING;
             consolidateFlushes();
             ProducerSession session = new ProducerSession(context.gateway(), userName, open, this);

@@ -5,6 +5,7 @@ import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.ChannelFeedSink;
+import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.feed.ColumnarFormat;
 import dev.lockstep.gateway.feed.FeedViews;
 import dev.lockstep.plan.catalog.Catalog;
@@ -16,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A feed as frames of the binary protocol. */
 final class BinaryFeedSink extends ChannelFeedSink {
@@ -26,8 +28,20 @@ final class BinaryFeedSink extends ChannelFeedSink {
         this.views = views;
     }
 
+    /** Opens the feed. Filters are bound on a virtual thread, because folding their constants can take any time. */
     static void subscribe(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
-        List<FeedView> views = request.views().stream()
+        connection.runWhenDone(
+                CompletableFuture.supplyAsync(
+                        () -> ConnectionContext.runStatement(
+                                connection.getUserName(),
+                                connection.channel,
+                                () -> bindViews(connection, catalog, request)),
+                        Thread::startVirtualThread),
+                views -> startFeed(connection, views, request));
+    }
+
+    private static List<FeedView> bindViews(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
+        return request.views().stream()
                 .map(view -> FeedViews.bindView(
                         catalog,
                         connection.getUserName(),
@@ -35,6 +49,9 @@ final class BinaryFeedSink extends ChannelFeedSink {
                         view.predicate(),
                         request.afterTimestamp() != null))
                 .toList();
+    }
+
+    private static void startFeed(BinaryConnection connection, List<FeedView> views, Message.Subscribe request) {
         new BinaryFeedSink(connection, views)
                 .openFeed(
                         connection.context.gateway().getFeeds(),

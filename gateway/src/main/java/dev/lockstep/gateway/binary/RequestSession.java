@@ -7,6 +7,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.gateway.Gateway;
@@ -18,12 +19,14 @@ import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
+import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.read.PointQueries;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,21 +34,37 @@ import java.util.function.ToLongBiFunction;
 
 /** Runs a connection's pipelined requests, each on a virtual thread of its own unless it is a point query. */
 final class RequestSession {
+    private static final int TEXT_OVERHEAD_BYTES = 1024;
+
     private final BinaryConnection connection;
     private final Gateway gateway;
-    private final Set<SqlSession> runningSessions = ConcurrentHashMap.newKeySet();
+    /** By request id. Confined to the event loop. */
+    private final Map<Long, SqlSession> runningSessions = new HashMap<>();
+
     private final LongAccumulator seenTimestamp = new LongAccumulator(Math::max, 0);
 
     RequestSession(BinaryConnection connection) {
         this.connection = connection;
         this.gateway = connection.context.gateway();
-        connection.channel.closeFuture().addListener(_ -> runningSessions.forEach(SqlSession::cancel));
+        connection
+                .channel
+                .closeFuture()
+                .addListener(_ -> runningSessions.values().forEach(SqlSession::cancelAll));
     }
 
     void handleRequest(Message message) {
         switch (message) {
             case Message.Query query -> startQuery(query);
-            case Message.Execute execute -> startRequest(execute.requestId(), () -> runScript(execute));
+            case Message.Cancel cancel ->
+                Optional.ofNullable(runningSessions.get(cancel.requestId())).ifPresent(SqlSession::cancelAll);
+            case Message.Execute execute ->
+                replyWhenDone(
+                        execute.requestId(),
+                        () -> startSession(
+                                execute.requestId(),
+                                List.of(execute.sql()),
+                                (session, handler) ->
+                                        ConnectionContext.executeScript(session, execute.sql(), handler)));
             case Message.DescribeTable describe ->
                 startRequest(
                         describe.requestId(),
@@ -71,10 +90,12 @@ final class RequestSession {
     private void startQuery(Message.Query query) {
         ReadOptions options = new ReadOptions(
                 query.asOfTimestamp(), query.maxStalenessMillis(), Math.max(query.minTimestamp(), seenTimestamp.get()));
-        Supplier<Message> sessionQuery = () -> runSession(
-                query.requestId(), (session, handler) -> session.executeQueries(query.queries(), options, handler));
+        Supplier<CompletableFuture<Message>> sessionQuery = () -> startSession(
+                query.requestId(),
+                query.queries(),
+                (session, handler) -> session.executeQueries(query.queries(), options, handler));
         if (query.queries().size() != 1) {
-            startRequest(query.requestId(), sessionQuery);
+            replyWhenDone(query.requestId(), sessionQuery);
             return;
         }
         replyWhenDone(
@@ -84,7 +105,7 @@ final class RequestSession {
                         .thenComposeAsync(
                                 result -> result.isPresent()
                                         ? CompletableFuture.completedFuture(sendResult(query.requestId(), result.get()))
-                                        : runOnVirtualThread(sessionQuery),
+                                        : sessionQuery.get(),
                                 connection.channel.eventLoop()));
     }
 
@@ -129,27 +150,41 @@ final class RequestSession {
         return new Message.ResultEnd(requestId, result.timestamp(), List.of(result.columns()));
     }
 
-    private Message runScript(Message.Execute execute) {
-        return runSession(
-                execute.requestId(),
-                (session, handler) -> ConnectionContext.executeScript(session, execute.sql(), handler));
+    /** Runs statements in a session of their own, while the memory of their {@code texts} is reserved. */
+    private CompletableFuture<Message> startSession(
+            long requestId,
+            List<String> texts,
+            ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
+        if (!connection.channel.isActive() || runningSessions.containsKey(requestId)) {
+            throw LockstepException.format(
+                    ErrorCode.PROTOCOL_VIOLATION, "requestId=%d is in use, or its connection is closed", requestId);
+        }
+        SqlSession session = new SqlSession(gateway, connection.getUserName());
+        QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation();
+        reservation.resize(texts.stream()
+                .mapToLong(text -> TEXT_OVERHEAD_BYTES + 2L * text.length())
+                .sum());
+        runningSessions.put(requestId, session);
+        return runOnVirtualThread(() -> runSession(requestId, session, statements))
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            runningSessions.remove(requestId);
+                            reservation.close();
+                        },
+                        connection.channel.eventLoop());
     }
 
     private Message runSession(
-            long requestId, ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
-        SqlSession session = new SqlSession(gateway, connection.getUserName());
+            long requestId,
+            SqlSession session,
+            ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
         List<List<Column>> schemas = new ArrayList<>();
-        runningSessions.add(session);
-        try {
-            long timestamp = statements.applyAsLong(session, rows -> {
-                sendRows(requestId, schemas.size(), rows.cursor());
-                schemas.add(rows.columns());
-            });
-            seenTimestamp.accumulate(timestamp);
-            return new Message.ResultEnd(requestId, timestamp, schemas);
-        } finally {
-            runningSessions.remove(session);
-        }
+        long timestamp = statements.applyAsLong(session, rows -> {
+            sendRows(requestId, schemas.size(), rows.cursor());
+            schemas.add(rows.columns());
+        });
+        seenTimestamp.accumulate(timestamp);
+        return new Message.ResultEnd(requestId, timestamp, schemas);
     }
 
     private void sendRows(long requestId, int resultIndex, RowCursor cursor) {

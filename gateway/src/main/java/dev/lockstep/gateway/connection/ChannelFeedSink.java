@@ -28,7 +28,8 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     /** The limit for each sink while all sinks together hold more than {@link #SHARED_BUDGET_BYTES}. */
     private static final long GUARANTEED_QUEUED_BYTES = 32 << 10;
 
-    private static final long SHARED_BUDGET_BYTES = 256 << 20;
+    private static final long SHARED_BUDGET_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     /** The limit for each sink while half of the shared budget is free. It holds a page of history. */
     private static final long BURST_QUEUED_BYTES = 48 << 20;

@@ -6,9 +6,14 @@ import dev.lockstep.gateway.Gateway;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
 import dev.lockstep.query.TransactionStatus;
+import dev.lockstep.query.Waiter;
+import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.query.budget.QueryResources;
+import io.netty.channel.Channel;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +39,18 @@ public record ConnectionContext(Gateway gateway, Semaphore requestPermits, Atomi
                     "the gateway is running its limit of %d requests; retry later",
                     MAX_CONCURRENT_REQUESTS);
         }
+    }
+
+    /** Opens an empty reservation for a request's own bytes, which the caller closes. */
+    public static QueryMemory.Reservation openReservation(String userName) {
+        return QueryResources.PROCESS.heap().openReservation(userName);
+    }
+
+    /** Runs SQL work that has no session, on a virtual thread, under the limits of a statement until channel closes. */
+    public static <T> T runStatement(String userName, Channel channel, Supplier<T> statement) {
+        Waiter waiter = new Waiter(QueryResources.PROCESS, userName, () -> {});
+        channel.closeFuture().addListener(_ -> waiter.cancelAll());
+        return waiter.runStatement(statement);
     }
 
     /** Runs a script, and returns the timestamp at which it committed or read. */

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -13,19 +14,28 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** The {@link DeltaBuffer}s of one {@link FanOut}, with the routers that fill them and the pool of their values. */
 final class BufferSet {
     private static final long MIN_SWEEP_BYTES = 4 << 20;
     private static final int MAX_RETAINED_CAPACITY = 1 << 18;
 
+    private final MemoryAccount account;
+    private final MemoryAccount.Reservation poolReservation;
     private final ValuePool pool = new ValuePool();
     private final Consolidator consolidator = new Consolidator();
     private final DeltaCodec deltaCodec = new DeltaCodec();
     private final Int2ObjectOpenHashMap<ViewRouter> routersByViewId = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Batch> scratchByColumnCount = new Int2ObjectOpenHashMap<>();
     private long sweepThresholdBytes = MIN_SWEEP_BYTES;
+
+    BufferSet(MemoryAccount account) {
+        this.account = account;
+        this.poolReservation = account.openReservation();
+    }
 
     IntSet getViewIds() {
         return routersByViewId.keySet();
@@ -40,7 +50,7 @@ final class BufferSet {
         if (snapshot == null && startTimestamp == subscriber.cursor) {
             return acquireShared(topic, intervalMillis, startTimestamp);
         }
-        DeltaBuffer buffer = addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, false));
+        DeltaBuffer buffer = addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, false, account));
         if (snapshot != null) {
             new RowPage(snapshot, null).appendTo(buffer.getRows(), pool);
         }
@@ -62,8 +72,8 @@ final class BufferSet {
     DeltaBuffer importBuffer(DeltaBuffer source, BufferSet sourceSet) {
         Topic topic = getTopic(source.topic.view);
         topic.filterError = source.topic.filterError == null ? topic.filterError : source.topic.filterError;
-        DeltaBuffer buffer =
-                addBuffer(new DeltaBuffer(topic, source.intervalMillis, source.startTimestamp, source.isShared));
+        DeltaBuffer buffer = addBuffer(
+                new DeltaBuffer(topic, source.intervalMillis, source.startTimestamp, source.isShared, account));
         buffer.importRows(source, sourceSet.pool, pool);
         buffer.subscriberCount = source.subscriberCount;
         return buffer;
@@ -71,13 +81,30 @@ final class BufferSet {
 
     void releaseBuffer(DeltaBuffer buffer) {
         Topic topic = buffer.topic;
-        if (--buffer.subscriberCount == 0 && topic.buffers.remove(buffer) && topic.buffers.isEmpty()) {
+        if (--buffer.subscriberCount > 0) {
+            return;
+        }
+        buffer.releaseMemory();
+        if (topic.buffers.remove(buffer) && topic.buffers.isEmpty()) {
             ViewRouter router = routersByViewId.get(topic.view.id());
             router.removeTopic(topic);
             if (router.isEmpty()) {
                 routersByViewId.remove(topic.view.id());
             }
+            if (routersByViewId.isEmpty()) {
+                sweepPool();
+            }
         }
+    }
+
+    /** Returns the memory of a set that is being discarded. */
+    void releaseMemory() {
+        streamBuffers().forEach(DeltaBuffer::releaseMemory);
+        poolReservation.close();
+    }
+
+    void reserveEncoding(DeltaBuffer buffer) {
+        buffer.reserveEncoding(pool, consolidator);
     }
 
     /**
@@ -89,15 +116,16 @@ final class BufferSet {
         for (CompletedTimestamp completed : timestamps) {
             for (ViewDelta delta : completed.deltas()) {
                 ViewRouter router = routersByViewId.get(delta.viewId());
-                if (router != null && router.enqueueDelta(completed.timestamp(), delta.bytes())) {
+                if (router != null && router.enqueueDelta(completed.timestamp(), delta)) {
                     changedRouters.add(router);
                 }
             }
         }
         for (ViewRouter router : changedRouters) {
-            router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()));
+            router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()), account.getLimitBytes() / 2);
             if (pool.getSizeBytes() > sweepThresholdBytes) {
                 sweepPool();
+                limitPoolSize();
             }
         }
     }
@@ -113,7 +141,7 @@ final class BufferSet {
                 .getOrCreateTopic(view);
     }
 
-    private static DeltaBuffer acquireShared(Topic topic, long intervalMillis, long startTimestamp) {
+    private DeltaBuffer acquireShared(Topic topic, long intervalMillis, long startTimestamp) {
         DeltaBuffer shared = null;
         for (int index = 0; shared == null && index < topic.buffers.size(); index++) {
             DeltaBuffer buffer = topic.buffers.get(index);
@@ -121,7 +149,9 @@ final class BufferSet {
                 shared = buffer;
             }
         }
-        shared = shared != null ? shared : addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, true));
+        shared = shared != null
+                ? shared
+                : addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, true, account));
         shared.subscriberCount++;
         return shared;
     }
@@ -147,17 +177,35 @@ final class BufferSet {
         pool.sweep();
         forEachBufferedWord(pool::release);
         sweepThresholdBytes = MIN_SWEEP_BYTES + 2 * pool.getSizeBytes();
+        poolReservation.setSizeBytes(routersByViewId.isEmpty() ? 0 : pool.getSizeBytes());
+    }
+
+    /** Overflows the largest buffers while the values of all take more than half of the account. */
+    private void limitPoolSize() {
+        if (pool.getSizeBytes() <= account.getLimitBytes() / 2) {
+            return;
+        }
+        List<Map.Entry<DeltaBuffer, Long>> sizes = streamBuffers()
+                .map(buffer -> Map.entry(buffer, buffer.getRows().getSizeBytes(pool)))
+                .sorted(Map.Entry.comparingByValue())
+                .toList();
+        for (int index = sizes.size() - 1; index >= 0 && pool.getSizeBytes() > account.getLimitBytes() / 2; index--) {
+            sizes.get(index).getKey().markOverflowed(sizes.get(index).getValue());
+            sweepPool();
+        }
+    }
+
+    private Stream<DeltaBuffer> streamBuffers() {
+        return routersByViewId.values().stream()
+                .flatMap(router -> router.getTopics().stream())
+                .flatMap(topic -> topic.buffers.stream());
     }
 
     private void forEachBufferedWord(LongConsumer action) {
-        routersByViewId.values().stream()
-                .flatMap(router -> router.getTopics().stream())
-                .flatMap(topic -> topic.buffers.stream())
-                .map(DeltaBuffer::getRows)
-                .forEach(rows -> {
-                    for (long[] column : rows.getColumns()) {
-                        Arrays.stream(column, 0, rows.getRowCount()).forEach(action);
-                    }
-                });
+        streamBuffers().map(DeltaBuffer::getRows).forEach(rows -> {
+            for (long[] column : rows.getColumns()) {
+                Arrays.stream(column, 0, rows.getRowCount()).forEach(action);
+            }
+        });
     }
 }

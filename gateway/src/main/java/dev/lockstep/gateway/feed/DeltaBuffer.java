@@ -1,18 +1,26 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.query.feed.FeedFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sum of a topic's deltas after startTimestamp that its subscribers have not received. It is consolidated and
  * encoded once, for all the subscribers that share it.
+ *
+ * <p>All buffers share one {@link MemoryAccount}. Those that sum several timestamps may fill only half of it, so that they
+ * never end a feed that keeps up.
  */
 final class DeltaBuffer {
-    static final long MAX_MERGED_WORD_COUNT = 64 << 20;
+    /** A buffer may always grow to this size. */
+    private static final int GUARANTEED_BYTES = 16 << 10;
 
     private static final int MIN_CONSOLIDATION_ROW_COUNT = 2048;
     private static final int MAX_RETAINED_CAPACITY = 1 << 16;
@@ -24,8 +32,12 @@ final class DeltaBuffer {
     boolean isShared;
 
     int subscriberCount;
-    /** Set when a long interval or error has made the sum too large. The rows are lost, so the feeds must end. */
-    boolean hasOverflowed;
+    /** Set when the sum did not fit the account. The rows are lost, so the feeds must end. */
+    @Nullable
+    LockstepException overflow;
+
+    private final MemoryAccount account;
+    private final MemoryAccount.Reservation reservation;
 
     private final Map<FeedFormat, List<EncodedRows>> encodings = new HashMap<>(2);
     private Batch rows;
@@ -33,7 +45,9 @@ final class DeltaBuffer {
     private boolean isConsolidated = true;
     private int consolidationRowCount = MIN_CONSOLIDATION_ROW_COUNT;
 
-    DeltaBuffer(Topic topic, long intervalMillis, long startTimestamp, boolean isShared) {
+    DeltaBuffer(Topic topic, long intervalMillis, long startTimestamp, boolean isShared, MemoryAccount account) {
+        this.account = account;
+        this.reservation = account.openReservation();
         this.topic = topic;
         this.intervalMillis = intervalMillis;
         this.startTimestamp = startTimestamp;
@@ -45,23 +59,83 @@ final class DeltaBuffer {
         return rows;
     }
 
-    /** Returns the batch to which the caller appends rows of timestamp's delta, which is itself consolidated. */
-    Batch prepareAppend(long timestamp, Consolidator consolidator) {
+    /** Appends rows of timestamp's delta, which is itself consolidated. */
+    void appendAll(long timestamp, Batch added, Consolidator consolidator) {
+        if (prepareAppend(timestamp, added.getRowCount(), consolidator)) {
+            rows.appendAll(added);
+        }
+    }
+
+    /** Appends one row of timestamp's delta. */
+    void appendRow(long timestamp, Batch source, int rowIndex, Consolidator consolidator) {
+        if (prepareAppend(timestamp, 1, consolidator)) {
+            rows.appendRow(source, rowIndex, source.getWeight(rowIndex));
+        }
+    }
+
+    /** Reserves memory for {@link #encodeRows}, in which a value takes its size each time that it occurs; or overflows. */
+    void reserveEncoding(ValuePool pool, Consolidator consolidator) {
+        if (!rows.isEmpty() && encodings.isEmpty()) {
+            consolidate(consolidator);
+            long encodedBytes = rows.getSizeBytes(pool);
+            if (encodedBytes > GUARANTEED_BYTES) {
+                reserveOrOverflow(rows.getCapacityBytes() + encodedBytes);
+            }
+        }
+    }
+
+    /** Discards the rows, which need sizeBytes. The error is retryable if other buffers hold most of the memory. */
+    void markOverflowed(long sizeBytes) {
+        overflow = LockstepException.format(
+                sizeBytes > account.getLimitBytes() / 4 ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
+                "the undelivered changes of view \"%s\" need sizeBytes=%d, and all feeds share %s, half of it for merged or withheld changes",
+                topic.view.name(),
+                sizeBytes,
+                account.describeLimit());
+        isShared = false;
+        releaseMemory();
+    }
+
+    void releaseMemory() {
+        rows = new Batch(rows.getColumnCount());
+        reservation.close();
+    }
+
+    /** Returns whether the buffer takes addedRowCount rows of timestamp. */
+    private boolean prepareAppend(long timestamp, int addedRowCount, Consolidator consolidator) {
+        if (timestamp <= startTimestamp || overflow != null) {
+            return false;
+        }
         if (timestamp != lastTimestamp) {
             lastTimestamp = timestamp;
             if (rows.getRowCount() >= consolidationRowCount) {
                 consolidate(consolidator);
-                discardIfTooLarge();
             }
             isConsolidated = rows.isEmpty();
         }
-        return rows;
+        long rowCount = (long) rows.getRowCount() + addedRowCount;
+        long capacity = rows.getWeights().length;
+        return rowCount <= capacity
+                || reserveOrOverflow(Math.max(rowCount, 2 * capacity) * (rows.getColumnCount() + 1) * Long.BYTES);
+    }
+
+    private boolean reserveOrOverflow(long sizeBytes) {
+        long limitBytes = account.getLimitBytes() / (isConsolidated ? 1 : 2);
+        if (sizeBytes > GUARANTEED_BYTES
+                && account.getUsedBytes() - reservation.getSizeBytes() + sizeBytes > limitBytes) {
+            markOverflowed(sizeBytes);
+            return false;
+        }
+        reservation.setSizeBytes(sizeBytes);
+        return true;
     }
 
     /** Adds the rows of a buffer from another pool. */
     void importRows(DeltaBuffer source, ValuePool sourcePool, ValuePool pool) {
         rows = source.rows;
-        hasOverflowed = source.hasOverflowed;
+        source.releaseMemory();
+        reservation.setSizeBytes(rows.getCapacityBytes());
+        overflow = source.overflow;
         isConsolidated = source.isConsolidated;
         for (long[] column : rows.getColumns()) {
             for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -91,16 +165,12 @@ final class DeltaBuffer {
         // Rows that cancelled each other leave an encoding too.
         if (!rows.isEmpty() || !encodings.isEmpty()) {
             encodings.clear();
-            rows = rows.getWeights().length > MAX_RETAINED_CAPACITY ? new Batch(rows.getColumnCount()) : rows;
+            if (rows.getWeights().length > MAX_RETAINED_CAPACITY
+                    || account.getUsedBytes() > account.getLimitBytes() / 4) {
+                releaseMemory();
+            }
             rows.clear();
-        }
-    }
-
-    private void discardIfTooLarge() {
-        if ((long) rows.getRowCount() * (rows.getColumnCount() + 1) > MAX_MERGED_WORD_COUNT) {
-            hasOverflowed = true;
-            isShared = false;
-            rows = new Batch(rows.getColumnCount());
+            reservation.setSizeBytes(rows.getCapacityBytes());
         }
     }
 

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Dispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
-    private static final int HISTORY_PAGE_BYTES = 16 << 20;
+    private static final int HISTORY_PAGE_BYTES =
+            (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 256);
     private static final int MAX_INLINE_TIMESTAMP_COUNT = 3;
     /** A reconnection storm is collected until it pauses, so that it shares one pass over history. */
     private static final long GATHER_QUIET_MILLIS = 150;
@@ -81,6 +82,7 @@ final class Dispatcher {
     private FanOut createFanOut(long position) {
         return new FanOut(
                 position,
+                context.bufferAccount(),
                 subscriber -> context.liveExecutor()
                         .execute(() -> writabilityWaiter.accept(subscriber, () -> addSubscriber(subscriber))));
     }
@@ -119,7 +121,7 @@ final class Dispatcher {
                 applyMissingTimestamps();
             } else if (recentHistory.isLive(fanOut.getSelectionVersion())) {
                 logCompletion();
-                live.absorb(fanOut);
+                live.adoptSubscribers(fanOut);
                 finishHandler.run();
             } else {
                 idleGroups.add(this);
@@ -190,6 +192,7 @@ final class Dispatcher {
                         _ -> addSubscriber(subscriber),
                         subscriber::fail);
             }
+            fanOut.releaseMemory();
             finishHandler.run();
         }
     }

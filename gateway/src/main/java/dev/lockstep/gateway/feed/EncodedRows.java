@@ -12,18 +12,20 @@ import java.util.List;
 /** A bounded number of one view's rows in one format. */
 record EncodedRows(int rowCount, byte[] bytes) {
     private static final int MAX_ROW_COUNT = 8192;
+    private static final int MAX_SIZE_BYTES = 1 << 20;
 
     static List<EncodedRows> encodeAll(FeedFormat format, FeedView view, long timestamp, Batch rows, ValuePool pool) {
         int rowCount = rows.getRowCount();
-        if (rowCount <= MAX_ROW_COUNT) {
+        if (rowCount <= 1 || (rowCount <= MAX_ROW_COUNT && rows.getSizeBytes(pool) <= MAX_SIZE_BYTES)) {
             return rowCount == 0
                     ? List.of()
                     : List.of(new EncodedRows(rowCount, format.encodeRows(view, timestamp, rows, pool)));
         }
         List<EncodedRows> parts = new ArrayList<>();
-        for (int start = 0; start < rowCount; start += MAX_ROW_COUNT) {
-            Batch slice = copyRange(rows, start, Math.min(rowCount, start + MAX_ROW_COUNT));
-            parts.add(new EncodedRows(slice.getRowCount(), format.encodeRows(view, timestamp, slice, pool)));
+        int sliceRowCount = rowCount > MAX_ROW_COUNT ? MAX_ROW_COUNT : Math.ceilDiv(rowCount, 2);
+        for (int start = 0; start < rowCount; start += sliceRowCount) {
+            parts.addAll(encodeAll(
+                    format, view, timestamp, copyRange(rows, start, Math.min(rowCount, start + sliceRowCount)), pool));
         }
         return parts;
     }

@@ -1,7 +1,6 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -26,16 +25,20 @@ final class FanOut {
     /** In history, merged events are spaced ever more widely, up to this, because only the last one matters. */
     private static final long MAX_CATCH_UP_SPACING_MILLIS = 8000;
 
+    /** Feeds with a longer interval than this are also checked between their events, to free those that have ended. */
+    private static final long CLEANUP_INTERVAL_MILLIS = 1000;
+
     private record Member(Subscriber subscriber, DeltaBuffer[] buffers) {}
 
     /** The subscribers with one interval. */
-    private static final class Cohort {
+    private static final class IntervalGroup {
         final long intervalMillis;
         final List<Member> members = new ArrayList<>();
         long lastEventTimestamp;
+        long lastCleanupTimestamp;
         long catchUpSpacingMillis;
 
-        Cohort(long intervalMillis) {
+        IntervalGroup(long intervalMillis) {
             this.intervalMillis = intervalMillis;
         }
 
@@ -48,9 +51,9 @@ final class FanOut {
         }
     }
 
-    private final BufferSet buffers = new BufferSet();
+    private final BufferSet buffers;
     /** Shorter intervals come first, since they are the more latency-sensitive. */
-    private final SortedMap<Long, Cohort> cohortsByInterval = new TreeMap<>();
+    private final SortedMap<Long, IntervalGroup> groupsByInterval = new TreeMap<>();
 
     private final Consumer<Subscriber> blockedHandler;
     private List<ViewError> errors = List.of();
@@ -58,7 +61,8 @@ final class FanOut {
     private long selectionVersion;
 
     /** Passes a subscriber whose sink is full to blockedHandler, and forgets it. */
-    FanOut(long position, Consumer<Subscriber> blockedHandler) {
+    FanOut(long position, MemoryAccount account, Consumer<Subscriber> blockedHandler) {
+        this.buffers = new BufferSet(account);
         this.position = position;
         this.blockedHandler = blockedHandler;
     }
@@ -74,7 +78,7 @@ final class FanOut {
     }
 
     boolean isEmpty() {
-        return cohortsByInterval.isEmpty();
+        return groupsByInterval.isEmpty();
     }
 
     /** Adds a subscriber whose start timestamp is not below the position. */
@@ -85,10 +89,10 @@ final class FanOut {
     }
 
     /** Takes over the subscribers of other, whose position is not below this one's. */
-    void absorb(FanOut other) {
+    void adoptSubscribers(FanOut other) {
         IdentityHashMap<DeltaBuffer, DeltaBuffer> imported = new IdentityHashMap<>();
-        for (Cohort cohort : other.cohortsByInterval.values()) {
-            for (Member member : cohort.members) {
+        for (IntervalGroup group : other.groupsByInterval.values()) {
+            for (Member member : group.members) {
                 Arrays.setAll(
                         member.buffers(),
                         index -> imported.computeIfAbsent(
@@ -96,11 +100,17 @@ final class FanOut {
                 addMember(member);
             }
         }
+        other.releaseMemory();
+    }
+
+    /** Returns the memory of a fan-out that is being discarded. */
+    void releaseMemory() {
+        buffers.releaseMemory();
     }
 
     List<Subscriber> getSubscribers() {
-        return cohortsByInterval.values().stream()
-                .flatMap(cohort -> cohort.members.stream())
+        return groupsByInterval.values().stream()
+                .flatMap(group -> group.members.stream())
                 .map(Member::subscriber)
                 .toList();
     }
@@ -114,8 +124,8 @@ final class FanOut {
                     completed, index == 0 ? position : timestamps.get(index - 1).timestamp());
             if (index + 1 == timestamps.size()
                     || !timestamps.get(index + 1).errors().equals(completed.errors())
-                    || cohortsByInterval.values().stream()
-                            .anyMatch(cohort -> cohort.isDue(completed.timestamp(), isLive))) {
+                    || groupsByInterval.values().stream()
+                            .anyMatch(group -> group.isDue(completed.timestamp(), isLive))) {
                 applyRun(timestamps.subList(start, index + 1), isLive);
                 start = index + 1;
             }
@@ -135,21 +145,24 @@ final class FanOut {
         buffers.appendDeltas(run);
         position = run.getLast().timestamp();
         errors = run.getLast().errors();
-        for (Cohort cohort : cohortsByInterval.values()) {
-            if (cohort.isDue(position, isLive)) {
-                cohort.lastEventTimestamp = position;
-                cohort.catchUpSpacingMillis =
-                        Math.min(MAX_CATCH_UP_SPACING_MILLIS, 2 * cohort.getSpacingMillis(isLive));
-                flushCohort(cohort, Math.max(1, cohort.intervalMillis));
+        for (IntervalGroup group : groupsByInterval.values()) {
+            if (group.isDue(position, isLive)) {
+                group.lastEventTimestamp = position;
+                group.catchUpSpacingMillis = Math.min(MAX_CATCH_UP_SPACING_MILLIS, 2 * group.getSpacingMillis(isLive));
+                flushGroup(group, Math.max(1, group.intervalMillis));
+            } else if (position - Math.max(group.lastEventTimestamp, group.lastCleanupTimestamp)
+                    >= CLEANUP_INTERVAL_MILLIS) {
+                group.lastCleanupTimestamp = position;
+                group.members.removeIf(member -> removeIfEnded(member, false));
             }
         }
-        cohortsByInterval.values().removeIf(cohort -> cohort.members.isEmpty());
+        groupsByInterval.values().removeIf(group -> group.members.isEmpty());
     }
 
     private void addMember(Member member) {
         selectionVersion = Math.max(selectionVersion, member.subscriber().selectionVersion);
-        cohortsByInterval
-                .computeIfAbsent(member.subscriber().request.minIntervalMillis(), Cohort::new)
+        groupsByInterval
+                .computeIfAbsent(member.subscriber().request.minIntervalMillis(), IntervalGroup::new)
                 .members
                 .add(member);
     }
@@ -161,10 +174,10 @@ final class FanOut {
     private void flushBeforeNewErrors(List<ViewError> nextErrors) {
         for (ViewError error : nextErrors) {
             if (findError(error.viewId()) == null && buffers.getViewIds().contains(error.viewId())) {
-                for (Cohort cohort : cohortsByInterval.values()) {
-                    if (cohort.members.stream()
+                for (IntervalGroup group : groupsByInterval.values()) {
+                    if (group.members.stream()
                             .anyMatch(member -> member.subscriber().getViewIds().contains(error.viewId()))) {
-                        flushCohort(cohort, 1);
+                        flushGroup(group, 1);
                     }
                 }
             }
@@ -172,9 +185,9 @@ final class FanOut {
     }
 
     /** Delivers an event to each member whose cursor is at least minDistanceMillis below the position. */
-    private void flushCohort(Cohort cohort, long minDistanceMillis) {
-        List<Member> flushed = new ArrayList<>(cohort.members.size());
-        cohort.members.removeIf(member -> {
+    private void flushGroup(IntervalGroup group, long minDistanceMillis) {
+        List<Member> flushed = new ArrayList<>(group.members.size());
+        group.members.removeIf(member -> {
             boolean isDue = position - member.subscriber().cursor >= minDistanceMillis;
             if (removeIfEnded(member, isDue)) {
                 return true;
@@ -191,14 +204,13 @@ final class FanOut {
     private boolean removeIfEnded(Member member, boolean isDue) {
         Subscriber subscriber = member.subscriber();
         for (DeltaBuffer buffer : member.buffers()) {
+            if (isDue && findError(buffer.topic.view.id()) == null) {
+                buffers.reserveEncoding(buffer);
+            }
             if (buffer.topic.filterError != null) {
                 subscriber.fail(buffer.topic.createFilterFailure(buffer.topic.filterError));
-            } else if (buffer.hasOverflowed) {
-                subscriber.fail(LockstepException.format(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "the merged or withheld changes of view \"%s\" exceed %d values",
-                        buffer.topic.view.name(),
-                        DeltaBuffer.MAX_MERGED_WORD_COUNT));
+            } else if (buffer.overflow != null) {
+                subscriber.fail(buffer.overflow);
             }
         }
         if (!subscriber.isClosed() && (!isDue || subscriber.isWritable())) {

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.transport.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -10,8 +11,9 @@ import java.util.function.Consumer;
  * What the stages of the feed pipeline share.
  *
  * @param liveExecutor the thread that serves live subscribers and owns all of the pipeline's bookkeeping
+ * @param bufferAccount limits all {@link DeltaBuffer}s together
  */
-record FeedContext(Environment environment, FeedSource source, Executor liveExecutor) {
+record FeedContext(Environment environment, FeedSource source, Executor liveExecutor, MemoryAccount bufferAccount) {
     /** Passes the outcome of future to one of two callbacks on the live thread. */
     <T> void whenComplete(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<LockstepException> onFailure) {
         environment.whenComplete(

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
@@ -37,11 +38,21 @@ public final class FeedHub implements FeedService {
     private final LiveSelection selection;
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
     private final Counter blockCounter;
+    private final FilterRouter filterRouter = new FilterRouter(this::openSharedFeed);
     private long discardedTimestamp;
     private boolean hasPublished;
 
+    /** Creates a hub whose buffers may take a quarter of the heap. */
     public FeedHub(Environment environment, FeedSource source) {
-        context = new FeedContext(environment, source, environment.createComputeExecutor("feed-live"));
+        this(environment, source, Runtime.getRuntime().maxMemory() / 4);
+    }
+
+    FeedHub(Environment environment, FeedSource source, long bufferLimitBytes) {
+        context = new FeedContext(
+                environment,
+                source,
+                environment.createComputeExecutor("feed-live"),
+                new MemoryAccount("feed buffer memory", bufferLimitBytes));
         selection = new LiveSelection(context);
         snapshotPages = new SnapshotPages(context);
         admissionQueue = new AdmissionQueue(context, snapshotPages, this::startFeed);
@@ -49,11 +60,19 @@ public final class FeedHub implements FeedService {
         MeterRegistry metrics = environment.getMetrics();
         metrics.gaugeCollectionSize("lockstep.gateway.subscribers", Tags.empty(), subscribers);
         metrics.gaugeMapSize("lockstep.gateway.subscribers.blocked", Tags.empty(), blockedSubscribers);
+        metrics.gauge("lockstep.gateway.feed.buffer.bytes", context.bufferAccount(), MemoryAccount::getUsedBytes);
+        metrics.gauge(
+                "lockstep.gateway.feed.buffer.limit.bytes", context.bufferAccount(), MemoryAccount::getLimitBytes);
+        metrics.gauge("lockstep.gateway.subscribers.isolated", filterRouter, FilterRouter::getIsolatedCount);
         blockCounter = metrics.counter("lockstep.gateway.subscriber.blocks");
     }
 
     @Override
     public Feed openFeed(FeedRequest request, FeedSink sink) {
+        return filterRouter.openFeed(request, sink);
+    }
+
+    private Feed openSharedFeed(FeedRequest request, FeedSink sink) {
         Subscriber subscriber = new Subscriber(request, sink);
         context.liveExecutor().execute(() -> addSubscriber(subscriber));
         return new Feed() {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class RecentHistory {
     static final long WINDOW_MILLIS = 3000;
 
-    private static final long MAX_SIZE_BYTES = 128 << 20;
+    private static final long MAX_SIZE_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     private final Deque<CompletedTimestamp> timestamps = new ArrayDeque<>();
     private long sizeBytes;

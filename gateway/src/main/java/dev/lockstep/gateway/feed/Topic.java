@@ -10,7 +10,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.ConstantFolder;
-import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.expression.evaluation.RowFilter;
 import dev.lockstep.query.feed.FeedView;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,19 +29,14 @@ final class Topic {
     @Nullable
     ErrorCode filterError;
 
-    /** The predicate has a pool of its own, so that its constants are freed with the topic. */
-    private record Residual(Evaluator predicate, ValuePool pool, int[] columnIndexes, long[] row) {}
-
-    private final @Nullable Residual residual;
+    private final @Nullable RowFilter residual;
 
     Topic(FeedView view, ValuePool pool) {
         this.view = view;
         Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
         List<Expression> conjuncts = Expressions.splitConjuncts(filter);
         this.key = findKey(view, pool);
-        this.residual = conjuncts.size() > (key == null ? 0 : 1)
-                ? createResidual(filter, view.columns().size())
-                : null;
+        this.residual = conjuncts.size() > (key == null ? 0 : 1) ? new RowFilter(filter) : null;
     }
 
     boolean isUnfiltered() {
@@ -58,24 +53,11 @@ final class Topic {
         if (residual == null) {
             return true;
         }
-        for (int columnIndex : residual.columnIndexes()) {
-            residual.row()[columnIndex] = residual.pool().importWord(rows.getWord(columnIndex, rowIndex), pool);
-        }
-        long result = residual.predicate().evaluate(residual.row());
-        residual.pool().sweep();
+        long result = residual.evaluateRow(rows, rowIndex, pool);
         if (Words.isError(result)) {
             filterError = Words.toError(result);
         }
         return result == Words.TRUE;
-    }
-
-    private static Residual createResidual(Expression filter, int columnCount) {
-        ValuePool pool = new ValuePool();
-        return new Residual(
-                Evaluator.create(filter, pool),
-                pool,
-                Expressions.getReferencedColumns(filter).stream().toArray(),
-                new long[columnCount]);
     }
 
     /** A fallible conjunct needs no special care: where the key is false, AND discards its error. */

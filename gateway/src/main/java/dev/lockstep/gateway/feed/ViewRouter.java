@@ -6,6 +6,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.query.feed.FeedView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -25,7 +26,7 @@ final class ViewRouter {
     /** Most rows have no subscriber, and a sparse table rejects them in one probe. */
     private static final float INDEX_LOAD_FACTOR = 0.2f;
 
-    private record QueuedDelta(long timestamp, byte[] bytes) {}
+    private record QueuedDelta(long timestamp, int rowCount, byte[] bytes) {}
 
     private final List<QueuedDelta> queuedDeltas = new ArrayList<>();
     private final int columnCount;
@@ -91,15 +92,24 @@ final class ViewRouter {
     }
 
     /** Queues one shard's delta, and returns whether it is the first in the queue. */
-    boolean enqueueDelta(long timestamp, byte[] bytes) {
-        queuedDeltas.add(new QueuedDelta(timestamp, bytes));
+    boolean enqueueDelta(long timestamp, ViewDelta delta) {
+        queuedDeltas.add(new QueuedDelta(timestamp, delta.rowCount(), delta.bytes()));
         return queuedDeltas.size() == 1;
     }
 
-    void routeQueuedDeltas(DeltaCodec codec, Batch scratch) {
+    /** Routes the queue. A timestamp whose rows take more than maxDecodedBytes overflows the buffers that need it. */
+    void routeQueuedDeltas(DeltaCodec codec, Batch scratch, long maxDecodedBytes) {
         for (int index = 0; index < queuedDeltas.size(); index++) {
             QueuedDelta delta = queuedDeltas.get(index);
-            codec.decode(new ByteReader(delta.bytes()), scratch, pool);
+            long decodedBytes = ((long) scratch.getRowCount() + delta.rowCount()) * (columnCount + 1) * Long.BYTES;
+            if (decodedBytes <= maxDecodedBytes) {
+                codec.decode(new ByteReader(delta.bytes()), scratch, pool);
+            } else {
+                getTopics().stream()
+                        .flatMap(topic -> topic.buffers.stream())
+                        .filter(buffer -> delta.timestamp() > buffer.startTimestamp)
+                        .forEach(buffer -> buffer.markOverflowed(decodedBytes));
+            }
             if (index + 1 == queuedDeltas.size() || queuedDeltas.get(index + 1).timestamp() != delta.timestamp()) {
                 routeRows(delta.timestamp(), scratch);
                 scratch.clear();
@@ -137,19 +147,14 @@ final class ViewRouter {
 
     private void appendAll(Topic topic, long timestamp, Batch rows) {
         for (DeltaBuffer buffer : topic.buffers) {
-            if (timestamp > buffer.startTimestamp) {
-                buffer.prepareAppend(timestamp, consolidator).appendAll(rows);
-            }
+            buffer.appendAll(timestamp, rows, consolidator);
         }
     }
 
     private void appendIfMatching(Topic topic, long timestamp, Batch rows, int rowIndex) {
         if (topic.matchesRow(rows, rowIndex, pool)) {
             for (int index = 0; index < topic.buffers.size(); index++) {
-                DeltaBuffer buffer = topic.buffers.get(index);
-                if (timestamp > buffer.startTimestamp) {
-                    buffer.prepareAppend(timestamp, consolidator).appendRow(rows, rowIndex, rows.getWeight(rowIndex));
-                }
+                topic.buffers.get(index).appendRow(timestamp, rows, rowIndex, consolidator);
             }
         }
     }

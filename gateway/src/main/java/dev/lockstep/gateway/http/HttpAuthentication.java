@@ -8,7 +8,9 @@ import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.access.Tokens;
+import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.budget.QueryMemory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,7 +66,10 @@ final class HttpAuthentication {
     }
 
     void createToken(HttpExchange exchange, Principal principal) throws IOException {
-        TokenRequest request = exchange.readJson(TokenRequest.class);
+        TokenRequest request;
+        try (QueryMemory.Reservation reservation = ConnectionContext.openReservation(principal.userName())) {
+            request = exchange.readJson(TokenRequest.class, reservation);
+        }
         long ttlSeconds = Objects.requireNonNullElse(request.ttlSeconds(), DEFAULT_TTL_SECONDS);
         if (ttlSeconds < 1 || ttlSeconds > MAX_TTL_SECONDS) {
             throw LockstepException.format(

@@ -10,8 +10,10 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.query.budget.QueryMemory;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -30,6 +32,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +43,9 @@ final class HttpExchange {
     static final String JSON_TYPE = "application/json";
 
     private static final int MAX_JSON_BODY_BYTES = 16 << 20;
+    private static final int READ_BLOCK_BYTES = 64 << 10;
+    private static final long COPIES_PER_BODY = 8;
+    private static final long PROBE_INTERVAL_MILLIS = 60;
     private static final int MAX_PARAMETER_COUNT = 4096;
 
     final Channel channel;
@@ -101,8 +107,15 @@ final class HttpExchange {
         }
     }
 
-    <T> T readJson(Class<T> type) throws IOException {
-        byte[] bytes = body.readNBytes(MAX_JSON_BODY_BYTES + 1);
+    /** Decodes the body, and adds the memory for it and its decoded copies to {@code reservation} as it arrives. */
+    <T> T readJson(Class<T> type, QueryMemory.Reservation reservation) throws IOException {
+        ByteWriter received = new ByteWriter();
+        for (byte[] block;
+                received.getSize() <= MAX_JSON_BODY_BYTES && (block = body.readNBytes(READ_BLOCK_BYTES)).length > 0; ) {
+            reservation.addBytes(COPIES_PER_BODY * block.length);
+            received.writeRaw(block);
+        }
+        byte[] bytes = received.toByteArray();
         if (bytes.length > MAX_JSON_BODY_BYTES) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED, "the request body exceeds %d bytes", MAX_JSON_BODY_BYTES);
@@ -189,6 +202,31 @@ final class HttpExchange {
         response.headers().add(responseHeaders).set(HttpHeaderNames.CONTENT_TYPE, contentType);
         HttpUtil.setKeepAlive(response, isKeepAlive());
         return response;
+    }
+
+    /**
+     * Closes the channel soon after the client has closed the connection. That looks like a client that has only ended its input
+     * and awaits the response, until a write fails; so a slow response is preceded by interim ones.
+     */
+    void detectDisconnect() {
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+            inbox.setInputEndListener(() -> scheduleProbe(0));
+        }
+    }
+
+    private void scheduleProbe(int probeCount) {
+        channel.eventLoop()
+                .schedule(
+                        () -> {
+                            if (!isResponseStarted && channel.isActive()) {
+                                channel.writeAndFlush(new DefaultFullHttpResponse(
+                                                HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+                                        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+                                scheduleProbe(probeCount + 1);
+                            }
+                        },
+                        PROBE_INTERVAL_MILLIS * Math.max(1, probeCount * probeCount),
+                        TimeUnit.MILLISECONDS);
     }
 
     private void sendContinue() {

@@ -11,7 +11,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,16 +32,27 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final CompletableFuture<Void> inputEnd = new CompletableFuture<>();
+    private Runnable inputEndListener = () -> {};
+    private boolean hasInputEnded;
     private boolean hasEnded;
 
     HttpInbox(Channel channel) {
         this.channel = channel;
     }
 
-    /** Completes when the client has ended its input, which is also how a departure shows. */
-    CompletableFuture<Void> getInputEnd() {
-        return inputEnd;
+    /** Replaces the listener that runs once the client has ended its input, which is also how a disconnect shows. */
+    synchronized void setInputEndListener(Runnable listener) {
+        inputEndListener = listener;
+        if (hasInputEnded) {
+            listener.run();
+        }
+    }
+
+    private synchronized void handleInputEnd() {
+        if (!hasInputEnded) {
+            hasInputEnded = true;
+            inputEndListener.run();
+        }
     }
 
     boolean isEmpty() {
@@ -99,7 +109,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
         queuedBytes.addAndGet(getSizeBytes(item));
         items.add(item);
         if (item instanceof End) {
-            inputEnd.complete(null);
+            handleInputEnd();
         }
         updateReading();
     }

@@ -12,6 +12,7 @@ import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
+import dev.lockstep.query.budget.QueryMemory;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -37,7 +38,12 @@ record QueryEndpoint(ConnectionContext context) {
     record ScriptRequest(@Nullable String sql) {}
 
     void runQueries(HttpExchange exchange, Principal principal) throws IOException {
-        QueryRequest request = exchange.readJson(QueryRequest.class);
+        try (QueryMemory.Reservation reservation = ConnectionContext.openReservation(principal.userName())) {
+            runQueries(exchange, principal, exchange.readJson(QueryRequest.class, reservation));
+        }
+    }
+
+    private void runQueries(HttpExchange exchange, Principal principal, QueryRequest request) {
         List<String> queries = request.queries();
         if (queries == null || queries.contains(null)) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"queries\" must be an array of strings");
@@ -47,7 +53,15 @@ record QueryEndpoint(ConnectionContext context) {
     }
 
     void runScript(HttpExchange exchange, Principal principal) throws IOException {
-        String sql = exchange.readJson(ScriptRequest.class).sql();
+        try (QueryMemory.Reservation reservation = ConnectionContext.openReservation(principal.userName())) {
+            runScript(
+                    exchange,
+                    principal,
+                    exchange.readJson(ScriptRequest.class, reservation).sql());
+        }
+    }
+
+    private void runScript(HttpExchange exchange, Principal principal, @Nullable String sql) {
         if (sql == null) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"sql\" must be a string");
         }
@@ -72,7 +86,8 @@ record QueryEndpoint(ConnectionContext context) {
             ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
         ResultWriter results = new ResultWriter(exchange);
         SqlSession session = new SqlSession(context.gateway(), principal.userName());
-        ChannelFutureListener canceller = _ -> session.cancel();
+        ChannelFutureListener canceller = _ -> session.cancelAll();
+        exchange.detectDisconnect();
         context.acquireRequestPermit();
         exchange.channel.closeFuture().addListener(canceller);
         try {

@@ -44,10 +44,18 @@ record SubscribeEndpoint(ConnectionContext context) {
         viewNames.forEach(principal::checkView);
         Long cursor = getCursor(exchange, parameters);
         Catalog catalog = context.gateway().fetchCatalog().join();
-        List<FeedView> views = viewNames.stream()
-                .map(name -> FeedViews.bindView(
-                        catalog, principal.userName(), name, parameters.get(FILTER_PREFIX + name), cursor != null))
-                .toList();
+        exchange.detectDisconnect();
+        List<FeedView> views = ConnectionContext.runStatement(
+                principal.userName(),
+                exchange.channel,
+                () -> viewNames.stream()
+                        .map(name -> FeedViews.bindView(
+                                catalog,
+                                principal.userName(),
+                                name,
+                                parameters.get(FILTER_PREFIX + name),
+                                cursor != null))
+                        .toList());
         FeedRequest request = new FeedRequest(
                 principal.userName(),
                 views,
@@ -62,7 +70,7 @@ record SubscribeEndpoint(ConnectionContext context) {
         exchange.channel
                 .eventLoop()
                 .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
-        exchange.inbox.getInputEnd().thenRun(exchange.channel::close);
+        exchange.inbox.setInputEndListener(exchange.channel::close);
         superviseStream(exchange, principal, sink);
     }
 

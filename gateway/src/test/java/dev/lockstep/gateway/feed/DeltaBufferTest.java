@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.query.feed.FeedView;
 import java.util.Collections;
@@ -14,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class DeltaBufferTest {
     private static final int COLUMN_COUNT = 63;
 
+    private final MemoryAccount account = new MemoryAccount("feed buffer memory", 1 << 20);
     private final ValuePool pool = new ValuePool();
     private final Consolidator consolidator = new Consolidator();
     private final DeltaBuffer buffer = new DeltaBuffer(
@@ -26,12 +30,14 @@ class DeltaBufferTest {
                     pool),
             250,
             0,
-            true);
+            true,
+            account);
 
     private void appendRow(long timestamp, long key, long weight) {
-        Batch rows = buffer.prepareAppend(timestamp, consolidator);
+        Batch rows = new Batch(COLUMN_COUNT);
         int rowIndex = rows.addRow(weight);
         rows.getColumn(0)[rowIndex] = key;
+        buffer.appendAll(timestamp, rows, consolidator);
     }
 
     @Test
@@ -50,15 +56,28 @@ class DeltaBufferTest {
     }
 
     @Test
-    void takesOneTimestampOfAnySizeButOverflowsWhenMergingMore() {
-        int rowCount = (int) (DeltaBuffer.MAX_MERGED_WORD_COUNT / (COLUMN_COUNT + 1)) + 1;
-        buffer.getRows().ensureCapacity(rowCount);
-        IntStream.range(0, rowCount).forEach(key -> appendRow(1, key, 1));
-        assertThat(buffer.hasOverflowed).isFalse();
-
+    void takesTheWholeAccountForOneTimestampButOverflowsWhenMergingMore() {
+        IntStream.range(0, 2048).forEach(key -> appendRow(1, key, 1));
+        assertThat(buffer.overflow).isNull();
+        assertThat(account.getUsedBytes()).isEqualTo(1 << 20);
         appendRow(2, -1, 1);
+        assertThat(buffer.overflow.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        assertThat(buffer.overflow).hasMessageContaining("feed buffer memory=1 MiB");
+        assertThat(account.getUsedBytes()).isZero();
+    }
 
-        assertThat(buffer.hasOverflowed).isTrue();
-        assertThat(buffer.getRows().getRowCount()).isEqualTo(1);
+    @Test
+    void overflowsRetryablyWhenOtherBuffersHoldTheAccount() {
+        account.openReservation().setSizeBytes(1 << 19);
+        IntStream.range(1, 100).forEach(timestamp -> appendRow(timestamp, timestamp, 1));
+        assertThat(buffer.overflow.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void countsEachOccurrenceOfALongValueBeforeEncoding() {
+        long word = TextWords.fromString("x".repeat(200_000), pool);
+        IntStream.range(0, 10).forEach(_ -> appendRow(1, word, 1));
+        buffer.reserveEncoding(pool, consolidator);
+        assertThat(buffer.overflow.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     }
 }

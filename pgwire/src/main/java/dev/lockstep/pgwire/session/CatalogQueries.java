@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
+import dev.lockstep.core.WorkBudget;
+import dev.lockstep.query.ParsedScript;
+import dev.lockstep.query.SqlSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -19,20 +22,49 @@ final class CatalogQueries {
 
     private record Rule(Pattern pattern, String replacement) {}
 
+    /** Charges each character that a pattern reads, so that backtracking can be canceled. */
+    private record ChargedText(String text) implements CharSequence {
+        @Override
+        public char charAt(int index) {
+            WorkBudget.chargeCurrent(Long.BYTES);
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.substring(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
     private CatalogQueries() {}
 
-    /** Returns any text but a SELECT that names {@code pg_catalog} unchanged. */
-    static String rewriteQuery(String text) {
+    /** Parses a text, after rewriting it if it is a SELECT that names {@code pg_catalog}. */
+    static ParsedScript parseScript(String text, SqlSession session) {
         if (text.length() > MAX_QUERY_LENGTH
                 || !text.regionMatches(true, 0, "select", 0, 6)
                 || !text.contains("pg_catalog.")) {
-            return text;
+            return session.parseScript(text);
         }
+        session.restartStatementTimer();
+        return session.parseScript(session.getWaiter().runStatement(() -> rewriteQuery(text)));
+    }
+
+    private static String rewriteQuery(String text) {
         String rewritten = text;
         for (Rule rule : RULES) {
             String input = rewritten;
             rewritten = rule.pattern()
-                    .matcher(input)
+                    .matcher(new ChargedText(input))
                     .replaceAll(match -> isInsideString(input, match.start()) ? "$0" : rule.replacement());
         }
         return rewritten;

@@ -19,10 +19,10 @@ import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.ParsedScript;
 import dev.lockstep.query.PreparedStatement;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.sql.parser.ParsedStatement;
-import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.system.PostgresType;
@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages of the extended query protocol that create, describe and close statements and portals. */
 final class ExtendedQueries {
+    private static final long BYTES_PER_PARAMETER = 64;
+
     private final SqlSession session;
     private final Backend backend;
     private final MessageBuffer output;
@@ -63,7 +65,10 @@ final class ExtendedQueries {
         FormatCodes resultFormats = new FormatCodes(message.readList(message::readUnsignedShort));
         Portal portal =
                 new Portal(() -> session.execute(requireNonNull(prepared.statement()), values), resultFormats, false);
-        objects.portals().addObject(portalName, () -> new SessionObjects.BoundPortal(prepared, resultFormats, portal));
+        long sizeBytes = prepared.sizeBytes() + 2L * message.getBody().length;
+        objects.portals()
+                .addObject(
+                        portalName, () -> new SessionObjects.BoundPortal(prepared, resultFormats, portal, sizeBytes));
         output.writeEmptyMessage('2');
     }
 
@@ -94,13 +99,14 @@ final class ExtendedQueries {
     }
 
     private SessionObjects.Prepared prepareStatement(String text, List<PostgresType> declaredTypes) {
-        List<ParsedStatement> statements = SqlParser.parse(CatalogQueries.rewriteQuery(text));
+        ParsedScript script = CatalogQueries.parseScript(text, session);
+        List<ParsedStatement> statements = script.statements();
         if (statements.size() > 1) {
             throw new LockstepException(
                     ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         if (statements.isEmpty()) {
-            return new SessionObjects.Prepared(null, declaredTypes);
+            return new SessionObjects.Prepared(null, declaredTypes, BYTES_PER_PARAMETER * declaredTypes.size());
         }
         PreparedStatement statement = session.prepare(
                 statements.getFirst(),
@@ -114,7 +120,8 @@ final class ExtendedQueries {
                             : PostgresType.forDataType(
                                     statement.parameterTypes().get(index)));
         }
-        return new SessionObjects.Prepared(statement, types);
+        return new SessionObjects.Prepared(
+                statement, types, script.sizeBytes() + text.length() + BYTES_PER_PARAMETER * types.size());
     }
 
     private List<Literal> decodeParameters(

@@ -1,16 +1,18 @@
 package dev.lockstep.pgwire.session;
 
+import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.wire.ClientChannel;
 import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.ParsedScript;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.TransactionStatus;
+import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.sql.parser.ParsedStatement;
-import dev.lockstep.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ final class QueryLoop {
     private final SqlSession session;
     private final ClientChannel client;
     private final MessageBuffer output;
-    private final SessionObjects objects = new SessionObjects();
+    private final SessionObjects objects;
     private final SessionParameters parameters = new SessionParameters();
     private final StatementRunner runner;
     private final ExtendedQueries extendedQueries;
@@ -36,6 +38,7 @@ final class QueryLoop {
         this.session = session;
         this.client = client;
         output = client.getOutput();
+        objects = new SessionObjects(session.getWaiter());
         runner = new StatementRunner(session, feeds, client, objects);
         extendedQueries = new ExtendedQueries(session, backend, output, objects);
     }
@@ -77,7 +80,14 @@ final class QueryLoop {
 
     private void runSimpleQuery(String text) {
         objects.statements().removeObject("");
-        List<ParsedStatement> statements = SqlParser.parse(CatalogQueries.rewriteQuery(text));
+        ParsedScript script = CatalogQueries.parseScript(text, session);
+        try (QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation()) {
+            reservation.resize(script.sizeBytes());
+            runStatements(script.statements());
+        }
+    }
+
+    private void runStatements(List<ParsedStatement> statements) {
         if (statements.isEmpty()) {
             output.writeEmptyMessage('I');
             session.sync();
@@ -133,7 +143,7 @@ final class QueryLoop {
         } catch (ClientChannel.ClosedException closed) {
             throw closed;
         } catch (RuntimeException | StackOverflowError failure) {
-            if (!(failure instanceof LockstepException)) {
+            if (!(failure instanceof LockstepException || failure instanceof AbortedException)) {
                 LOGGER.error("internal error in a statement of user={}", session.getUserName(), failure);
             }
             session.abort();

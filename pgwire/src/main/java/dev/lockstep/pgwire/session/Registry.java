@@ -1,31 +1,42 @@
 package dev.lockstep.pgwire.session;
 
+import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.Waiter;
+import dev.lockstep.query.budget.QueryMemory;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A session's named objects of one kind, with a limit on their number. */
-final class Registry<T> {
+/** A session's named objects of one kind, with limits on their number and their memory. */
+final class Registry<T extends Registry.Entry> {
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    /** An object of constant size, which is closed when it is removed. */
+    interface Entry {
+        long sizeBytes();
+
+        default void close() {}
+    }
+
     private final String kindName;
     private final int maxCount;
     private final ErrorCode undefinedCode;
     private final ErrorCode duplicateCode;
-    private final Consumer<T> closer;
-    private final Map<String, T> objects = new HashMap<>();
 
-    Registry(String kindName, int maxCount, ErrorCode undefinedCode, ErrorCode duplicateCode, Consumer<T> closer) {
+    private final Map<String, T> objects = new HashMap<>();
+    private final QueryMemory.Reservation reservation;
+
+    Registry(String kindName, int maxCount, ErrorCode undefinedCode, ErrorCode duplicateCode, Waiter waiter) {
         this.kindName = kindName;
         this.maxCount = maxCount;
         this.undefinedCode = undefinedCode;
         this.duplicateCode = duplicateCode;
-        this.closer = closer;
+        this.reservation = waiter.openHeapReservation();
     }
 
     /** Creates an object. The one with the empty name is replaced; any other name must be unused. */
@@ -42,7 +53,14 @@ final class Registry<T> {
                     name,
                     maxCount);
         }
-        objects.put(name, factory.get());
+        T object = factory.get();
+        try {
+            reservation.addBytes(getSizeBytes(name, object));
+        } catch (AbortedException refusal) {
+            object.close();
+            throw refusal.getReason();
+        }
+        objects.put(name, object);
     }
 
     Optional<T> findObject(String name) {
@@ -55,7 +73,7 @@ final class Registry<T> {
     }
 
     void removeObject(String name) {
-        Optional.ofNullable(objects.remove(name)).ifPresent(closer);
+        Optional.ofNullable(objects.remove(name)).ifPresent(object -> releaseObject(name, object));
     }
 
     /** Removes the object with that name, which must exist, or all objects if {@code name} is null. */
@@ -63,18 +81,27 @@ final class Registry<T> {
         if (name == null) {
             removeMatching(_ -> true);
         } else {
-            closer.accept(getObject(name));
+            releaseObject(name, getObject(name));
             objects.remove(name);
         }
     }
 
     void removeMatching(Predicate<T> predicate) {
-        for (Iterator<T> iterator = objects.values().iterator(); iterator.hasNext(); ) {
-            T object = iterator.next();
-            if (predicate.test(object)) {
-                iterator.remove();
-                closer.accept(object);
+        objects.entrySet().removeIf(entry -> {
+            boolean isMatch = predicate.test(entry.getValue());
+            if (isMatch) {
+                releaseObject(entry.getKey(), entry.getValue());
             }
-        }
+            return isMatch;
+        });
+    }
+
+    private void releaseObject(String name, T object) {
+        reservation.addBytes(-getSizeBytes(name, object));
+        object.close();
+    }
+
+    private static long getSizeBytes(String name, Entry object) {
+        return ENTRY_OVERHEAD_BYTES + 2L * name.length() + object.sizeBytes();
     }
 }

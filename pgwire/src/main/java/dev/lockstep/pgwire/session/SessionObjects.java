@@ -3,6 +3,7 @@ package dev.lockstep.pgwire.session;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.query.PreparedStatement;
+import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.system.PostgresType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,32 +14,42 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
     private static final int MAX_CURSOR_COUNT = 256;
 
     /** {@code statement} is null for an empty query. */
-    record Prepared(@Nullable PreparedStatement statement, List<PostgresType> parameterTypes) {}
+    record Prepared(@Nullable PreparedStatement statement, List<PostgresType> parameterTypes, long sizeBytes)
+            implements Registry.Entry {}
 
-    record BoundPortal(Prepared source, FormatCodes resultFormats, Portal portal) {}
+    record BoundPortal(Prepared source, FormatCodes resultFormats, Portal portal, long sizeBytes)
+            implements Registry.Entry {
+        @Override
+        public void close() {
+            portal.close();
+        }
+    }
 
-    record NamedCursor(ResultCursor cursor, boolean outlivesTransaction) {}
+    record NamedCursor(ResultCursor cursor, boolean outlivesTransaction) implements Registry.Entry {
+        /** The cursor reserves its own memory. */
+        @Override
+        public long sizeBytes() {
+            return 0;
+        }
 
-    SessionObjects() {
+        @Override
+        public void close() {
+            cursor.close();
+        }
+    }
+
+    SessionObjects(Waiter waiter) {
         this(
                 new Registry<>(
                         "prepared statement",
                         MAX_STATEMENT_COUNT,
                         ErrorCode.UNDEFINED_PREPARED_STATEMENT,
                         ErrorCode.DUPLICATE_PREPARED_STATEMENT,
-                        _ -> {}),
+                        waiter),
                 new Registry<>(
-                        "portal",
-                        MAX_CURSOR_COUNT,
-                        ErrorCode.INVALID_CURSOR,
-                        ErrorCode.DUPLICATE_CURSOR,
-                        bound -> bound.portal().close()),
+                        "portal", MAX_CURSOR_COUNT, ErrorCode.INVALID_CURSOR, ErrorCode.DUPLICATE_CURSOR, waiter),
                 new Registry<>(
-                        "cursor",
-                        MAX_CURSOR_COUNT,
-                        ErrorCode.INVALID_CURSOR,
-                        ErrorCode.DUPLICATE_CURSOR,
-                        named -> named.cursor().close()));
+                        "cursor", MAX_CURSOR_COUNT, ErrorCode.INVALID_CURSOR, ErrorCode.DUPLICATE_CURSOR, waiter));
     }
 
     void endTransaction() {

@@ -58,7 +58,8 @@ public final class SessionRegistry implements SessionAcceptor {
         try {
             SqlSession session = openSession(client);
             sessions.put(key, session);
-            client.runOnClose(session::cancel);
+            client.runOnClose(session::cancelAll);
+            client.setReservation(session.getWaiter().openHeapReservation());
             client.getOutput()
                     .beginMessage('K')
                     .writeInt(key.sessionId())

@@ -1,6 +1,8 @@
 package dev.lockstep.pgwire.wire;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.core.AbortedException;
+import dev.lockstep.query.budget.QueryMemory;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -8,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking view of a connection, for its session's thread. Both directions are bounded: the socket is not read while
@@ -17,6 +20,11 @@ public final class ClientChannel {
     private static final int MAX_QUEUED_BYTES = 1 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 96;
     private static final int FLUSH_THRESHOLD_BYTES = 1 << 16;
+    private static final int CONNECTION_BYTES = 16 << 10;
+
+    /** A message is copied from the socket's buffer, and again when it is decoded. */
+    private static final int COPIES_PER_MESSAGE = 3;
+
     private static final FrontendMessage TERMINATE = new FrontendMessage('X', new byte[0]);
 
     /** Unwinds a session whose connection has ended. */
@@ -34,6 +42,11 @@ public final class ClientChannel {
     private final MessageBuffer output = new MessageBuffer();
     private volatile boolean isAuthenticated;
 
+    // Guarded by this.
+    private QueryMemory.@Nullable Reservation reservation;
+    private long incomingBytes;
+    private long currentMessageBytes;
+
     ClientChannel(Channel channel) {
         this.channel = channel;
         runOnClose(() -> messages.add(TERMINATE));
@@ -41,6 +54,7 @@ public final class ClientChannel {
 
     /** Returns the next message other than Terminate. */
     public FrontendMessage readMessage() {
+        setCurrentMessageBytes(0);
         FrontendMessage message = Uninterruptibles.takeUninterruptibly(messages);
         if (message.getType() == TERMINATE.getType()) {
             throw new ClosedException();
@@ -49,6 +63,7 @@ public final class ClientChannel {
         if (previousBytes > MAX_QUEUED_BYTES && previousBytes - getCostBytes(message) <= MAX_QUEUED_BYTES) {
             channel.eventLoop().execute(this::updateAutoRead);
         }
+        setCurrentMessageBytes(getCostBytes(message));
         return message;
     }
 
@@ -81,6 +96,7 @@ public final class ClientChannel {
 
     /** Sends the buffered messages and then closes the connection. */
     public void close() {
+        releaseReservation();
         if (channel.isOpen()) {
             channel.writeAndFlush(output.takeBytes()).addListener(ChannelFutureListener.CLOSE);
         }
@@ -96,12 +112,50 @@ public final class ClientChannel {
         isAuthenticated = true;
     }
 
+    /** Counts the connection and its input in {@code newReservation}, until {@link #close}. */
+    public synchronized void setReservation(QueryMemory.Reservation newReservation) {
+        reservation = newReservation;
+        updateReservation();
+    }
+
+    /** Reserves memory for the message that is arriving, or throws a {@link LockstepException}. */
+    synchronized void reserveIncomingBytes(long sizeBytes) {
+        incomingBytes = sizeBytes;
+        updateReservation();
+    }
+
+    private synchronized void setCurrentMessageBytes(long sizeBytes) {
+        currentMessageBytes = sizeBytes;
+        updateReservation();
+    }
+
+    private synchronized void releaseReservation() {
+        if (reservation != null) {
+            reservation.close();
+            reservation = null;
+        }
+    }
+
+    /** Small messages leave the size unchanged, and so take no shared lock. */
+    private void updateReservation() {
+        try {
+            if (reservation != null) {
+                reservation.resize(Math.max(
+                        CONNECTION_BYTES,
+                        COPIES_PER_MESSAGE * (incomingBytes + queuedBytes.get() + currentMessageBytes)));
+            }
+        } catch (AbortedException refusal) {
+            throw refusal.getReason();
+        }
+    }
+
     boolean isAuthenticated() {
         return isAuthenticated;
     }
 
     /** Runs on the event loop. */
-    void enqueueMessage(FrontendMessage message) {
+    synchronized void enqueueMessage(FrontendMessage message) {
+        incomingBytes = 0;
         queuedBytes.addAndGet(getCostBytes(message));
         messages.add(message);
         updateAutoRead();

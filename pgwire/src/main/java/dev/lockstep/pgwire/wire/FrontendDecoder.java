@@ -91,6 +91,9 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
             throw FrontendMessage.createViolation(
                     "message length=%d is outside the limit of %d bytes".formatted(bodyBytes, limit));
         }
+        if (client != null) {
+            client.reserveIncomingBytes(bodyBytes);
+        }
         if (input.readableBytes() < typeBytes + Integer.BYTES + bodyBytes) {
             return null;
         }

@@ -20,4 +20,8 @@ public record FeedRequest(
     public FeedRequest(String userName, List<FeedView> views, @Nullable Long afterTimestamp, long minIntervalMillis) {
         this(userName, views, afterTimestamp, minIntervalMillis, false);
     }
+
+    public FeedRequest withViews(List<FeedView> newViews) {
+        return new FeedRequest(userName, newViews, afterTimestamp, minIntervalMillis, isCursorResumable);
+    }
 }

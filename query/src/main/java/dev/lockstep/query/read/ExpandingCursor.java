@@ -4,17 +4,23 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.query.RowCursor;
 import org.jspecify.annotations.Nullable;
 
 /** Turns weighted rows into result rows: repeats each by its weight, drops trailing columns and throws error values. */
 final class ExpandingCursor implements RowCursor {
     private static final int MAX_BATCH_ROW_COUNT = 4096;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** The caller encodes a batch into a buffer that doubles, and an escape sequence has up to six bytes. */
+    private static final int ENCODED_BYTES_PER_BYTE = 16;
 
     private final RowSource source;
     private final ValuePool pool;
     private final Batch output;
     private long remainingRowCount;
+    private long outputBytes;
     private Batch input = new Batch(0);
     private int inputRow;
     private long emittedCopyCount;
@@ -29,14 +35,21 @@ final class ExpandingCursor implements RowCursor {
     @Override
     public @Nullable Batch fetchBatch() {
         output.clear();
-        while (remainingRowCount > 0 && output.getRowCount() < MAX_BATCH_ROW_COUNT) {
+        outputBytes = 0;
+        while (remainingRowCount > 0 && outputBytes < MAX_BATCH_BYTES && output.getRowCount() < MAX_BATCH_ROW_COUNT) {
             if (inputRow < input.getRowCount()) {
                 emitRow();
             } else if (!output.isEmpty() || !fetchInput()) {
                 break;
             }
         }
+        WorkBudget.chargeCurrent(outputBytes + output.getRowCount() * WorkBudget.UNITS_PER_ROW);
         return output.isEmpty() ? null : output;
+    }
+
+    /** Returns the memory that the last batch needs until it is sent. */
+    long getSizeBytes() {
+        return ENCODED_BYTES_PER_BYTE * outputBytes;
     }
 
     @Override
@@ -47,7 +60,6 @@ final class ExpandingCursor implements RowCursor {
     @Override
     public void close() {
         remainingRowCount = 0;
-        source.close();
     }
 
     private boolean fetchInput() {
@@ -68,6 +80,7 @@ final class ExpandingCursor implements RowCursor {
             }
         }
         output.appendRow(input, inputRow, 1);
+        outputBytes += output.getRowSizeBytes(output.getRowCount() - 1, pool);
         remainingRowCount--;
         if (++emittedCopyCount >= input.getWeight(inputRow)) {
             emittedCopyCount = 0;

@@ -3,12 +3,10 @@ package dev.lockstep.query.read;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.QueryExecutor;
-import dev.lockstep.dataflow.QueryMemory;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.codegen.Kernel;
-import dev.lockstep.expression.codegen.KernelCompiler;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.QueryPlan;
 import dev.lockstep.optimizer.ScanRequest;
@@ -28,12 +26,14 @@ public final class QueryRunner {
     private final Backend backend;
     private final Waiter waiter;
     private final Snapshot snapshot;
+    private final QueryMeter meter;
     private final ValuePool pool = new ValuePool();
 
     public QueryRunner(Backend backend, Waiter waiter, Snapshot snapshot) {
         this.backend = backend;
         this.waiter = waiter;
         this.snapshot = snapshot;
+        this.meter = new QueryMeter(waiter);
     }
 
     /** Returns false for a query such as {@code SELECT 1}, whose answer is the same at every timestamp. */
@@ -45,7 +45,15 @@ public final class QueryRunner {
                         .anyMatch(Expressions::containsNow);
     }
 
+    /** Starts the query. Its memory stays reserved until the cursor is exhausted or closed. */
     public RowCursor run(Select select) {
+        meter.addHeapGauge(pool::getSizeBytes);
+        ExpandingCursor cursor = meter.runComputation(() -> openCursor(select));
+        meter.addHeapGauge(cursor::getSizeBytes);
+        return new MeteredCursor(cursor, meter);
+    }
+
+    private ExpandingCursor openCursor(Select select) {
         boolean isSorted = !select.ordering().isEmpty();
         ScanQuery query = ScanQuery.match(select.plan());
         if (query != null && isSorted && query.limit() != LogicalPlan.TopK.UNLIMITED) {
@@ -53,55 +61,36 @@ public final class QueryRunner {
         }
         int columnCount = select.columns().size();
         long limit = query != null ? query.limit() : Long.MAX_VALUE;
-        if (query != null && !isSorted) {
-            return new ExpandingCursor(streamRows(query, true), columnCount, limit, pool);
-        }
-        QueryMemory.Reservation reservation = QueryMemory.PROCESS.openReservation();
-        try {
-            return new ExpandingCursor(materializeRows(select, query, reservation), columnCount, limit, pool);
-        } catch (RuntimeException failure) {
-            reservation.close();
-            throw failure;
-        }
+        RowSource rows = query != null && !isSorted ? streamRows(query, true) : materializeRows(select, query);
+        return new ExpandingCursor(rows, columnCount, limit, pool);
     }
 
-    /** Computes the whole result, whose memory stays reserved until its source is closed. */
-    private RowSource materializeRows(Select select, @Nullable ScanQuery query, QueryMemory.Reservation reservation) {
-        RowSource source =
-                query != null ? streamRows(query, false) : RowSource.of(evaluatePlan(select.plan(), reservation));
+    private RowSource materializeRows(Select select, @Nullable ScanQuery query) {
+        RowSource source = query != null ? streamRows(query, false) : RowSource.of(evaluatePlan(select.plan()));
         Batch rows = select.ordering().isEmpty()
                 ? Objects.requireNonNull(source.fetchBatch())
-                : RowSorter.sortRows(source, select.plan().getColumnCount(), select.ordering(), pool, reservation);
-        reservation.setUsage(RowSorter.estimateSizeBytes(rows) + pool.getSizeBytes(), 0);
-        return RowSource.of(rows, reservation::close);
+                : RowSorter.sortRows(source, select.plan().getColumnCount(), select.ordering(), pool, meter);
+        meter.addHeapGauge(rows::getCapacityBytes);
+        return RowSource.of(rows);
     }
 
-    /** With {@code isSweeping}, each batch invalidates the handles of the last, so that memory stays bounded. */
     private RowSource streamRows(ScanQuery query, boolean isSweeping) {
         List<Integer> columns = query.getReferencedColumns();
         RowSource scan = openScan(query.relationId(), query.filter(), columns);
         List<Expression> projections = query.projections().stream()
                 .map(projection -> Expressions.remapColumns(bindNow(projection), columns::indexOf))
                 .toList();
-        Kernel kernel = KernelCompiler.interpret(Expressions.TRUE, projections, pool);
-        Batch output = new Batch(projections.size());
-        return () -> {
-            if (isSweeping) {
-                pool.sweep();
-            }
-            Batch input = scan.fetchBatch();
-            if (input == null) {
-                return null;
-            }
-            output.clear();
-            kernel.apply(input, output, new Batch(1));
-            return output;
-        };
+        long projectionBytes = projections.stream()
+                .mapToLong(ExpressionCosts::estimateSizeBytes)
+                .sum();
+        meter.addHeapGauge(() -> projectionBytes);
+        return new ProjectingSource(scan, projections, pool, isSweeping);
     }
 
-    private Batch evaluatePlan(LogicalPlan plan, QueryMemory.Reservation reservation) {
+    private Batch evaluatePlan(LogicalPlan plan) {
         QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, snapshot.timestamp());
-        try (var executor = new QueryExecutor(queryPlan.plan(), snapshot.timestamp(), pool, reservation)) {
+        try (var executor = new QueryExecutor(queryPlan.plan(), snapshot.timestamp(), pool)) {
+            meter.setExecutor(executor);
             for (int index = 0; index < queryPlan.scans().size(); index++) {
                 ScanRequest request = queryPlan.scans().get(index);
                 RowSource scan = openScan(request.relationId(), request.filter(), request.columns());
@@ -112,13 +101,15 @@ public final class QueryRunner {
                 }
             }
             return executor.finish();
+        } finally {
+            meter.setExecutor(null);
         }
     }
 
     private RowSource openScan(int relationId, Expression filter, List<Integer> columns) {
         ReadRequest request =
                 new ReadRequest(relationId, snapshot.timestamp(), bindNow(filter), columns, ReadRequest.START);
-        return new ScanSource(backend.openScan(snapshot, request), columns.size(), waiter, pool);
+        return new ScanSource(sent -> backend.openScan(snapshot, sent), request, waiter, meter, pool);
     }
 
     private Expression bindNow(Expression expression) {

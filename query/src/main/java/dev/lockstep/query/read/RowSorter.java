@@ -4,13 +4,14 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import dev.lockstep.dataflow.QueryMemory;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.SortKey;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Sorts a whole result in memory for its ORDER BY. */
@@ -21,32 +22,35 @@ final class RowSorter {
     private RowSorter() {}
 
     /** The expressions of {@code ordering} are column references. The source must not sweep the pool. */
-    static Batch sortRows(
-            RowSource source,
-            int columnCount,
-            List<SortKey> ordering,
-            ValuePool pool,
-            QueryMemory.Reservation reservation) {
+    static Batch sortRows(RowSource source, int columnCount, List<SortKey> ordering, ValuePool pool, QueryMeter meter) {
         Batch rows = new Batch(columnCount);
+        AtomicLong sizeBytes = new AtomicLong();
+        meter.addHeapGauge(sizeBytes::get);
         for (Batch batch; (batch = source.fetchBatch()) != null; ) {
             rows.appendAll(batch);
-            reservation.setUsage(COPIES_PER_ROW * estimateSizeBytes(rows) + pool.getSizeBytes(), 0);
+            sizeBytes.set(COPIES_PER_ROW * estimateSizeBytes(rows));
+            meter.updateReservations();
         }
         int[] order = IntStream.range(0, rows.getRowCount()).toArray();
-        IntArrays.mergeSort(
-                order,
-                ordering.stream()
-                        .map(key -> createComparator(rows, key, pool))
-                        .reduce(IntComparator::thenComparing)
-                        .orElseThrow());
+        IntComparator comparator = ordering.stream()
+                .map(key -> createComparator(rows, key, pool))
+                .reduce(IntComparator::thenComparing)
+                .orElseThrow();
+        long comparisonUnits = WorkBudget.UNITS_PER_ROW + pool.getSizeBytes() / (order.length + 1L) / Long.BYTES;
+        IntArrays.mergeSort(order, (left, right) -> {
+            WorkBudget.chargeCurrent(comparisonUnits);
+            return comparator.compare(left, right);
+        });
         Batch sorted = new Batch(columnCount, order.length);
         for (int row : order) {
+            WorkBudget.chargeCurrent(WorkBudget.UNITS_PER_ROW * columnCount);
             sorted.appendRow(rows, row, rows.getWeight(row));
         }
+        sizeBytes.set(0);
         return sorted;
     }
 
-    static long estimateSizeBytes(Batch rows) {
+    private static long estimateSizeBytes(Batch rows) {
         return (long) rows.getRowCount() * (rows.getColumnCount() + 1) * Long.BYTES;
     }
 

@@ -1,6 +1,8 @@
 package dev.lockstep.query.read;
 
 import dev.lockstep.core.Batch;
+import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Produces batches of rows with positive weights. */
@@ -9,29 +11,8 @@ interface RowSource {
     @Nullable
     Batch fetchBatch();
 
-    /** Releases what the source holds. It may be called more than once. */
-    default void close() {}
-
     /** Returns a source of one batch. */
     static RowSource of(Batch rows) {
-        return of(rows, () -> {});
-    }
-
-    static RowSource of(Batch rows, Runnable closeAction) {
-        return new RowSource() {
-            private boolean isDone;
-
-            @Override
-            public void close() {
-                closeAction.run();
-            }
-
-            @Override
-            public @Nullable Batch fetchBatch() {
-                Batch result = isDone ? null : rows;
-                isDone = true;
-                return result;
-            }
-        };
+        return new ArrayDeque<>(List.of(rows))::poll;
     }
 }

@@ -1,0 +1,123 @@
+package dev.lockstep.query.budget;
+
+import dev.lockstep.core.AbortedException;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import java.lang.ref.Cleaner;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that all statements, open results and session objects of one process share, so that a large one fails instead
+ * of the process. One user may take three quarters of it. Small reservations have a further eighth, so that large ones never
+ * exclude them. Thread-safe.
+ */
+public final class QueryMemory {
+    private static final long MAX_SMALL_RESERVATION_BYTES = 256 << 10;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final String name;
+    private final long userLimitBytes;
+    private final Map<String, Long> usedBytesByUser = new HashMap<>();
+    private long usedBytes;
+    private long refusalCount;
+
+    /** @param name the kind of memory, for error messages */
+    public QueryMemory(String name, long userLimitBytes) {
+        this.name = name;
+        this.userLimitBytes = userLimitBytes;
+    }
+
+    /** One holder's part. It is released by {@link #close}, or else when it becomes unreachable. */
+    public final class Reservation implements AutoCloseable {
+        private final String userName;
+        private final AtomicLong sizeBytes = new AtomicLong();
+        private Cleaner.@Nullable Cleanable cleanable;
+
+        private Reservation(String userName) {
+            this.userName = userName;
+        }
+
+        /**
+         * Sets the size.
+         *
+         * @throws AbortedException with LIMIT_EXCEEDED if this holder needs most of its user's limit, or with OVERLOADED if
+         *     others hold the memory; the size is then unchanged
+         */
+        public synchronized void resize(long newSizeBytes) {
+            if (newSizeBytes != sizeBytes.get()) {
+                updateShare(userName, sizeBytes, newSizeBytes);
+                if (cleanable == null) {
+                    cleanable = CLEANER.register(this, createRelease(userName, sizeBytes));
+                }
+            }
+        }
+
+        /** Changes the size by {@code addedBytes}, as {@link #resize} does. */
+        public synchronized void addBytes(long addedBytes) {
+            resize(Math.max(0, sizeBytes.get() + addedBytes));
+        }
+
+        @Override
+        public synchronized void close() {
+            if (cleanable != null) {
+                cleanable.clean();
+                cleanable = null;
+            }
+        }
+    }
+
+    public Reservation openReservation(String userName) {
+        return new Reservation(userName);
+    }
+
+    public long getLimitBytes() {
+        return userLimitBytes + userLimitBytes / 3;
+    }
+
+    public synchronized long getUsedBytes() {
+        return usedBytes;
+    }
+
+    public synchronized long getRefusalCount() {
+        return refusalCount;
+    }
+
+    private Runnable createRelease(String userName, AtomicLong share) {
+        return () -> updateShare(userName, share, 0);
+    }
+
+    private synchronized void updateShare(String userName, AtomicLong share, long newSizeBytes) {
+        long addedBytes = newSizeBytes - share.get();
+        long userBytes = usedBytesByUser.getOrDefault(userName, 0L) + addedBytes;
+        int eighths = newSizeBytes <= MAX_SMALL_RESERVATION_BYTES ? 9 : 8;
+        if (addedBytes > 0
+                && (userBytes > userLimitBytes / 8 * eighths
+                        || usedBytes + addedBytes > getLimitBytes() / 8 * eighths)) {
+            refusalCount++;
+            throw new AbortedException(createRefusal(userName, newSizeBytes, userBytes - newSizeBytes));
+        }
+        share.set(newSizeBytes);
+        usedBytes += addedBytes;
+        usedBytesByUser.compute(userName, (_, _) -> userBytes == 0 ? null : userBytes);
+    }
+
+    private LockstepException createRefusal(String userName, long sizeBytes, long otherBytes) {
+        boolean isLargest = sizeBytes > userLimitBytes / 2;
+        return LockstepException.format(
+                isLargest ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
+                "the request needs at least %d MiB of %s, and user \"%s\" holds another %d MiB; the limit is %d MiB for"
+                        + " each user and %d MiB for all; %s",
+                Math.ceilDiv(sizeBytes, 1 << 20),
+                name,
+                userName,
+                otherBytes >> 20,
+                userLimitBytes >> 20,
+                getLimitBytes() >> 20,
+                isLargest
+                        ? "narrow it, or create a materialized view"
+                        : "close unused cursors and statements, or retry later");
+    }
+}

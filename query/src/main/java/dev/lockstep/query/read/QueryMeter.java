@@ -1,0 +1,73 @@
+package dev.lockstep.query.read;
+
+import dev.lockstep.dataflow.QueryExecutor;
+import dev.lockstep.query.Waiter;
+import dev.lockstep.query.budget.QueryMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the reservations of one query equal to the sum of its parts' sizes, from its start until its result is closed. */
+final class QueryMeter implements AutoCloseable {
+    private final Waiter waiter;
+    private final QueryMemory.Reservation heap;
+    private final QueryMemory.Reservation nativeMemory;
+    private final List<LongSupplier> heapGauges = new ArrayList<>();
+    private @Nullable QueryExecutor executor;
+    private long retainedBytes;
+
+    QueryMeter(Waiter waiter) {
+        this.waiter = waiter;
+        this.heap = waiter.openHeapReservation();
+        this.nativeMemory = waiter.openNativeReservation();
+    }
+
+    /** Adds a part of the query, as a function that returns its current size in bytes. */
+    void addHeapGauge(LongSupplier gauge) {
+        heapGauges.add(gauge);
+    }
+
+    /** Counts the memory of {@code newExecutor}, or of none if it is null. */
+    void setExecutor(@Nullable QueryExecutor newExecutor) {
+        executor = newExecutor;
+    }
+
+    /** Runs part of the query. A failure releases the memory. */
+    <T> T runComputation(Supplier<T> computation) {
+        try {
+            return waiter.runComputation(
+                    () -> {
+                        T result = computation.get();
+                        retainedBytes = 0;
+                        updateReservations();
+                        return result;
+                    },
+                    sizeBytes -> {
+                        retainedBytes = sizeBytes;
+                        updateReservations();
+                    });
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    /** Reads the gauges now, as a part must ask for before one large allocation. */
+    void updateReservations() {
+        long heapBytes = retainedBytes + (executor == null ? 0 : executor.getHeapBytes());
+        for (LongSupplier gauge : heapGauges) {
+            heapBytes += gauge.getAsLong();
+        }
+        heap.resize(heapBytes);
+        nativeMemory.resize(executor == null ? 0 : executor.getNativeBytes());
+    }
+
+    @Override
+    public void close() {
+        heapGauges.clear();
+        heap.close();
+        nativeMemory.close();
+    }
+}
