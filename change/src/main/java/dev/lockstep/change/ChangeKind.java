@@ -15,7 +15,11 @@ public enum ChangeKind {
     /** No words. Every row is updated by a {@link RowRule}. */
     UPDATE_WHERE,
     /** No words. Deletes the rows that satisfy the predicate of a {@link RowRule}. */
-    DELETE_WHERE;
+    DELETE_WHERE,
+    /** Words: the primary key. Deletes the row if it satisfies the predicate of a {@link RowRule}. */
+    DELETE_BY_RULE,
+    /** A {@link #DELETE_WHERE} of all rows, which are not counted. */
+    TRUNCATE;
 
     public boolean isInsert() {
         return this == INSERT || this == INSERT_ON_CONFLICT;
@@ -23,7 +27,16 @@ public enum ChangeKind {
 
     /** Returns whether the change names no key, and so applies on every shard. */
     public boolean isBroadcast() {
-        return this == UPDATE_WHERE || this == DELETE_WHERE;
+        return this == UPDATE_WHERE || this == DELETE_WHERE || this == TRUNCATE;
+    }
+
+    public boolean isDelete() {
+        return this == DELETE || this == DELETE_BY_RULE || this == DELETE_WHERE || this == TRUNCATE;
+    }
+
+    /** Returns whether the outcome in a conditional transaction may depend on more than the keys of earlier inserts. */
+    public boolean readsRows() {
+        return this != INSERT && this != TRUNCATE;
     }
 
     public boolean hasRule() {

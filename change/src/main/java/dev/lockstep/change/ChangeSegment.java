@@ -15,17 +15,24 @@ import org.jspecify.annotations.Nullable;
  * segment of one transaction. The bytes travel unchanged from the client through the log to a worker:
  *
  * <pre>
- * | version | transaction count | change count of each transaction, as a column | a {@link ChangeList} |
+ * | version | transaction count | an optional {@link StatementHeader} |
+ * | change count of each transaction, as a column | a {@link ChangeList} |
  * </pre>
  *
  * The producer, the sequence numbers and a checksum belong to whatever carries the segment.
  */
 public final class ChangeSegment {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** The version of release 0.1.0, which has no header. */
+    private static final int FIRST_VERSION = 1;
 
     private final byte[] bytes;
     private final int offset;
     private final int length;
+
+    private record Prefix(
+            int version, int transactionCount, @Nullable StatementHeader header) {}
 
     private ChangeSegment(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
@@ -50,6 +57,9 @@ public final class ChangeSegment {
         LongArrayList sizes = new LongArrayList();
         try {
             for (ChangeSegment segment : segments) {
+                if (segment.hasPermanentOverflows() || segment.findHeader() != null) {
+                    return null;
+                }
                 int[] starts = segment.appendTo(changes, codec, pool);
                 for (int index = 1; index < starts.length; index++) {
                     sizes.add(starts[index] - starts[index - 1]);
@@ -71,7 +81,7 @@ public final class ChangeSegment {
 
     static ChangeSegment encode(long[] transactionSizes, ChangeList changes, ColumnCodec codec, ValuePool pool) {
         ByteWriter writer = new ByteWriter(256 + 16 * changes.getChangeCount());
-        writer.writeVarint(FORMAT_VERSION).writeVarint(transactionSizes.length);
+        writePrefix(transactionSizes.length, null, writer);
         codec.encode(transactionSizes, 0, transactionSizes.length, pool, writer);
         changes.encode(codec, pool, writer);
         return wrap(writer.toByteArray());
@@ -87,7 +97,29 @@ public final class ChangeSegment {
     }
 
     public int getTransactionCount() {
-        return readTransactionCount(new ByteReader(bytes, offset, length));
+        return readPrefix(createReader()).transactionCount();
+    }
+
+    /** Returns the header of a conditional transaction's chunk, or null for any other segment. */
+    public @Nullable StatementHeader findHeader() {
+        return readPrefix(createReader()).header();
+    }
+
+    /** Returns a copy of this segment of one transaction as a chunk of a conditional transaction. */
+    public ChangeSegment withHeader(StatementHeader header) {
+        ByteReader reader = createReader();
+        ByteWriter writer = new ByteWriter(length + 64);
+        writePrefix(readPrefix(reader).transactionCount(), header, writer);
+        return wrap(writer.writeRaw(bytes, reader.getPosition(), reader.getRemaining())
+                .toByteArray());
+    }
+
+    /**
+     * Returns whether release 0.1.0 wrote the segment. A replay must repeat its outcome: an overflow discards the sum, and
+     * no update clears the error.
+     */
+    public boolean hasPermanentOverflows() {
+        return readPrefix(createReader()).version() == FIRST_VERSION;
     }
 
     /**
@@ -96,8 +128,8 @@ public final class ChangeSegment {
      * @return for each transaction, the index in {@code changes} of its first change; and last, the change count
      */
     public int[] appendTo(ChangeList changes, ColumnCodec codec, ValuePool pool) {
-        ByteReader reader = new ByteReader(bytes, offset, length);
-        long[] sizes = new long[readTransactionCount(reader)];
+        ByteReader reader = createReader();
+        long[] sizes = new long[readPrefix(reader).transactionCount()];
         codec.decode(reader, sizes, 0, sizes.length, pool);
         int[] starts = new int[sizes.length + 1];
         starts[0] = changes.getChangeCount();
@@ -114,10 +146,23 @@ public final class ChangeSegment {
         return starts;
     }
 
-    private static int readTransactionCount(ByteReader reader) {
-        reader.checkVersion("change segment", FORMAT_VERSION);
+    private ByteReader createReader() {
+        return new ByteReader(bytes, offset, length);
+    }
+
+    private static void writePrefix(int transactionCount, @Nullable StatementHeader header, ByteWriter writer) {
+        writer.writeVarint(FORMAT_VERSION)
+                .writeVarint(transactionCount)
+                .writeNullable(header, StatementHeader::writeTo);
+    }
+
+    private static Prefix readPrefix(ByteReader reader) {
+        int version = reader.readVersion("change segment", FIRST_VERSION, FORMAT_VERSION);
         int transactionCount = reader.readVarintAsInt();
         ChangeList.checkLimit("transactionCount", transactionCount, ChangeList.MAX_CHANGE_COUNT);
-        return transactionCount;
+        return new Prefix(
+                version,
+                transactionCount,
+                version == FIRST_VERSION ? null : reader.readNullable(StatementHeader::readFrom));
     }
 }

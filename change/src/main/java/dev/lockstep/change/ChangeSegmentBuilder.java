@@ -43,6 +43,11 @@ public final class ChangeSegmentBuilder {
         return changes.getChangeCount();
     }
 
+    /** Returns the changes that are not built yet, which the caller must not modify. */
+    public ChangeList getChanges() {
+        return changes;
+    }
+
     public int getOpenChangeCount() {
         return changes.getChangeCount() - committedChangeCount;
     }

@@ -7,6 +7,7 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -82,7 +83,14 @@ public final class ChangeShape {
         return createWithRule(ChangeKind.UPDATE_WHERE, table, rule);
     }
 
-    /** TRUNCATE is the predicate TRUE. */
+    public static ChangeShape forDeleteByRule(TableDefinition table, Expression predicate) {
+        return createWithRule(ChangeKind.DELETE_BY_RULE, table, new RowRule(List.of(), predicate));
+    }
+
+    public static ChangeShape forTruncate(TableDefinition table) {
+        return createWithRule(ChangeKind.TRUNCATE, table, new RowRule(List.of(), Expressions.TRUE));
+    }
+
     public static ChangeShape forDeleteWhere(TableDefinition table, Expression predicate) {
         return createWithRule(ChangeKind.DELETE_WHERE, table, new RowRule(List.of(), predicate));
     }

@@ -76,6 +76,15 @@ public final class SegmentValidator {
 
     private int[] decode(ChangeSegment segment) {
         try {
+            if (segment.hasPermanentOverflows()) {
+                throw new LockstepException(
+                        ErrorCode.PROTOCOL_VIOLATION,
+                        "the segment has the format of release 0.1.0; upgrade the client");
+            }
+            if (!allowsRules && segment.findHeader() != null) {
+                throw new LockstepException(
+                        ErrorCode.PROTOCOL_VIOLATION, "conditional transactions are available only through SQL");
+            }
             changes.clear();
             return segment.appendTo(changes, codec, pool);
         } catch (LockstepException cause) {

@@ -97,7 +97,11 @@ class SegmentValidatorTest {
 
     @Test
     void rejectsAFewBytesThatClaimBillionsOfChanges() {
-        ByteWriter writer = new ByteWriter().writeVarint(1).writeVarint(0).writeVarint(Integer.MAX_VALUE);
+        ByteWriter writer = new ByteWriter()
+                .writeVarint(2)
+                .writeVarint(0)
+                .writeBoolean(false)
+                .writeVarint(Integer.MAX_VALUE);
 
         assertThatThrownBy(() -> validate(ChangeSegment.wrap(writer.toByteArray())))
                 .hasMessageContaining("exceeds the limit");

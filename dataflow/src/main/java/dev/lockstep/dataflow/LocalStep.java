@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,8 +23,11 @@ final class LocalStep {
     /** One shard's part. Other shards read a stage's payloads only after the barrier that ends the stage. */
     private static final class ShardRun {
         final StepInput input;
-        byte[][] @Nullable [] payloadsByStage = new byte[0][][];
-        long[] stageNanos = new long[0];
+
+        /** The payloads of the last even and the last odd stage. */
+        final byte[][] @Nullable [] payloadsByParity = new byte[2][][];
+
+        final LongArrayList stageNanos = new LongArrayList();
         long deferredNanos;
 
         @Nullable
@@ -50,7 +54,7 @@ final class LocalStep {
     void runSequentially() {
         int[] indexes = IntStream.range(0, shards.size()).toArray();
         Arrays.stream(indexes).forEach(this::beginStep);
-        for (int stage = 0; stage < runs.getFirst().stageNanos.length; stage++) {
+        for (int stage = 0; shards.getFirst().hasNextStage(); stage++) {
             for (int shardIndex : indexes) {
                 runStage(shardIndex, stage);
             }
@@ -63,7 +67,7 @@ final class LocalStep {
         beginStep(shardIndex);
         runStage(shardIndex, 0);
         ShardRun run = runs.get(shardIndex);
-        for (int stage = 1; stage < run.stageNanos.length; stage++) {
+        for (int stage = 1; shards.get(shardIndex).hasNextStage(); stage++) {
             int phase = barrier.arrive();
             long startNanos = System.nanoTime();
             boolean hasWork = true;
@@ -86,34 +90,32 @@ final class LocalStep {
     /** Returns the shards' times in each stage, then in deferred operators and {@link Shard#finishStep}, then in all. */
     List<LongSummaryStatistics> summarizeNanos() {
         List<ToLongFunction<ShardRun>> parts = new ArrayList<>();
-        IntStream.range(0, runs.getFirst().stageNanos.length).forEach(stage -> parts.add(run -> run.stageNanos[stage]));
+        IntStream.range(0, runs.getFirst().stageNanos.size())
+                .forEach(stage -> parts.add(run -> run.stageNanos.getLong(stage)));
         parts.add(run -> run.deferredNanos);
-        parts.add(run -> run.deferredNanos + Arrays.stream(run.stageNanos).sum());
+        parts.add(run -> run.deferredNanos + run.stageNanos.longStream().sum());
         return parts.stream()
                 .map(part -> runs.stream().mapToLong(part).summaryStatistics())
                 .toList();
     }
 
     private void beginStep(int shardIndex) {
-        ShardRun run = runs.get(shardIndex);
-        int stageCount = shards.get(shardIndex).beginStep(run.input);
-        run.payloadsByStage = new byte[stageCount][][];
-        run.stageNanos = new long[stageCount];
+        shards.get(shardIndex).beginStep(runs.get(shardIndex).input);
     }
 
     private void runStage(int shardIndex, int stage) {
         long startNanos = System.nanoTime();
         List<byte[]> inbox = new ArrayList<>();
         for (int source = 0; stage > 0 && source < runs.size(); source++) {
-            byte[] @Nullable [] payloads = runs.get(source).payloadsByStage[stage - 1];
+            byte[] @Nullable [] payloads = runs.get(source).payloadsByParity[(stage - 1) % 2];
             if (payloads[shardIndex] != null) {
                 inbox.add(payloads[shardIndex]);
                 payloads[shardIndex] = null;
             }
         }
         ShardRun run = runs.get(shardIndex);
-        run.payloadsByStage[stage] = shards.get(shardIndex).runStage(stage, inbox);
-        run.stageNanos[stage] = System.nanoTime() - startNanos;
+        run.payloadsByParity[stage % 2] = shards.get(shardIndex).runStage(stage, inbox);
+        run.stageNanos.add(System.nanoTime() - startNanos);
     }
 
     private void finishStep(int shardIndex) {

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.exchange.Outbox;
@@ -27,6 +28,7 @@ import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.StateStore;
@@ -42,13 +44,14 @@ import org.jspecify.annotations.Nullable;
  * thread owns a shard and runs each timestamp as one step:
  *
  * <pre>
- * stageCount = beginStep(input)
- * for each stage:  outbox = runStage(stage, the payloads that other shards returned for it in the previous stage)
+ * beginStep(input)
+ * while hasNextStage():  outbox = runStage(stage, the payloads that other shards returned for it in the previous stage)
  * output = finishStep()
  * </pre>
  *
  * <p>Stage 0 routes the transactions' changes, stage 1 applies them to the base tables, and each further stage follows an
- * exchange. Two replicas' payloads may differ in their bytes but have the same effect, so a receiver may take either.
+ * exchange. A timestamp with conditional transactions has one more stage after stage 0 for each round of its
+ * {@link WriteVote}. Two replicas' payloads may differ in their bytes but have the same effect, so a receiver may take either.
  * Between steps the state is exactly that of the last timestamp; reads, checkpoints and statistics run only then.
  */
 public final class Shard implements AutoCloseable {
@@ -66,6 +69,7 @@ public final class Shard implements AutoCloseable {
     private final UnavailableTables unavailableTables;
     private final ShardReader reader;
     private final Outboxes outboxes;
+    private final Outbox voteOutbox;
     private final PlanManager plans;
     private final FailureTracker failures;
     private final ViewChecksums checksums;
@@ -73,6 +77,8 @@ public final class Shard implements AutoCloseable {
     private @Nullable HeapGuard heapGuard;
     private int stageCount;
     private int nextStage;
+    private @Nullable WriteVote vote;
+    private int voteStageCount;
     private int finishedBackfillCount;
     private boolean isSwitchAgreed;
 
@@ -92,6 +98,7 @@ public final class Shard implements AutoCloseable {
         unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount, store.getPool());
+        voteOutbox = new Outbox(shardCount);
         ShardContext context = new ShardContext(
                 shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors, timer, () -> {});
         plans = new PlanManager(context, tables, reader, outboxes);
@@ -118,13 +125,15 @@ public final class Shard implements AutoCloseable {
                 Section section = Section.readFrom(sections);
                 if (section.channel() == Section.TABLE_CHANGES) {
                     tableChanges.add(section.body());
+                } else if (section.channel() == Section.WRITE_CHANGES && WriteVote.editsKeylessTable(section.body())) {
+                    return true;
                 }
             }
         }
-        return tables.needsMissingRows(tableChanges);
+        return tables.needsMissingRows(tableChanges) || (vote != null && vote.editsKeylessTable());
     }
 
-    /** Starts a timestamp and returns its number of stages, which is the same on all shards. */
+    /** Starts a timestamp and returns its number of stages without a vote, which is the same on all shards. */
     public int beginStep(StepInput input) {
         checkBetweenSteps();
         checkArgument(
@@ -151,6 +160,7 @@ public final class Shard implements AutoCloseable {
             stageCount = Math.max(stageCount, graph.getStageCount());
         }
         nextStage = 0;
+        voteStageCount = 0;
         finishedBackfillCount = 0;
         isSwitchAgreed = false;
         return stageCount;
@@ -164,15 +174,29 @@ public final class Shard implements AutoCloseable {
      *     {@link PayloadCombiner}
      */
     public byte[] @Nullable [] runStage(int stage, List<byte[]> inbox) {
-        checkState(stage == nextStage && stage < stageCount, "stage=%s is not the next stage, %s", stage, nextStage);
+        checkState(stage == nextStage && hasNextStage(), "stage=%s is not the next stage, %s", stage, nextStage);
         nextStage++;
-        Outbox outbox = outboxes.getOutbox(stage);
+
         inbox.forEach(prefetcher::prefetchArray);
         for (byte[] payload : inbox) {
             for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
                 receiveSection(Section.readFrom(sections));
             }
         }
+        if (stage - voteStageCount == PhysicalNode.SOURCE_STAGE && vote != null && !vote.runRound(voteOutbox)) {
+            voteStageCount++;
+            return voteOutbox.takePayloads();
+        }
+        return runPlanStage(stage - voteStageCount);
+    }
+
+    /** Returns whether a stage remains to be run. All shards have the same number of stages. */
+    public boolean hasNextStage() {
+        return nextStage - voteStageCount < stageCount;
+    }
+
+    private byte[] @Nullable [] runPlanStage(int stage) {
+        Outbox outbox = outboxes.getOutbox(stage);
         if (stage == 0) {
             routeSegments(outbox);
             planBackfill(outbox);
@@ -181,7 +205,7 @@ public final class Shard implements AutoCloseable {
             tables.apply(plans::pushTableDelta);
         }
         plans.finishStage(stage);
-        if (nextStage < stageCount) {
+        if (hasNextStage()) {
             failures.announceFailures(stage, outbox);
         }
         byte[] @Nullable [] payloads = outbox.takePayloads();
@@ -201,12 +225,16 @@ public final class Shard implements AutoCloseable {
 
     /** Ends the timestamp, after its last stage. */
     public StepOutput finishStep() {
-        checkState(stageCount > 0 && nextStage == stageCount, "stage=%s has not run", nextStage);
+        checkState(stageCount > 0 && !hasNextStage(), "stage=%s has not run", nextStage);
         stageCount = 0;
         plans.getActiveGraph().flushDeferredOperators();
         failures.applyFailures();
         List<ViewDelta> deltas = new ArrayList<>();
         plans.getActiveGraph().getSinks().forEach(sink -> sink.takeDeltas(deltas));
+        if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
+            deltas.add(vote.encodeOutcomes());
+        }
+        vote = null;
         if (isSwitchAgreed) {
             plans.switchPlan();
             failures.applyFailures();
@@ -297,6 +325,11 @@ public final class Shard implements AutoCloseable {
 
     private void routeSegments(Outbox outbox) {
         for (InputSegment input : segments) {
+            StatementHeader header = input.segment().findHeader();
+            if (header != null) {
+                openVote().routeChunk(input.order(), input.segment(), header, outbox);
+                continue;
+            }
             tables.route(
                     input.order(),
                     input.segment(),
@@ -304,6 +337,13 @@ public final class Shard implements AutoCloseable {
                     destination -> outbox.openSection(destination, Section.TABLE_CHANGES));
         }
         segments = List.of();
+    }
+
+    private WriteVote openVote() {
+        if (vote == null) {
+            vote = new WriteVote(tables, store.getPool(), configuration.shardIndex());
+        }
+        return vote;
     }
 
     private void planBackfill(Outbox outbox) {
@@ -327,6 +367,8 @@ public final class Shard implements AutoCloseable {
     private void receiveSection(Section section) {
         switch (section.channel()) {
             case Section.TABLE_CHANGES -> tables.receive(section.body());
+            case Section.WRITE_TRANSACTION, Section.WRITE_CHANGES, Section.WRITE_VOTE ->
+                openVote().receiveSection(section);
             case Section.BACKFILL_DONE -> finishedBackfillCount++;
             case Section.SWITCH_PLAN -> isSwitchAgreed = true;
             case Section.OPERATOR_FAILED -> failures.receiveFailure(section.body());

@@ -2,6 +2,7 @@ package dev.lockstep.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
@@ -11,13 +12,18 @@ import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.table.OverflowSums;
+import dev.lockstep.dataflow.table.RoutedChanges;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +58,8 @@ public final class TableReplay implements AutoCloseable {
                     store,
                     configuration.getRange(),
                     manifests.stream()
-                            .map(manifest -> manifest.selectState(BaseTable.getStateName(tableId)))
+                            .map(manifest -> manifest.selectState(
+                                    Set.of(BaseTable.getStateName(tableId), OverflowSums.getStateName(tableId))))
                             .toList());
         }
     }
@@ -78,17 +85,22 @@ public final class TableReplay implements AutoCloseable {
         applyCatalog(Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog()));
     }
 
-    /** Applies the next timestamp. {@code input} holds the segments of all shards. */
-    public void applyTimestamp(StepInput input) {
+    /** Applies the next timestamp. {@code input} holds the segments of all shards, and {@code outcomes} those of its conditional transactions. */
+    public void applyTimestamp(StepInput input, Map<Long, WriteOutcome> outcomes) {
         store.beginStep(input.timestamp());
         if (input.catalog() != null) {
             applyCatalog(input.catalog());
         }
         for (InputSegment segment : input.segments()) {
+            StatementHeader header = segment.segment().findHeader();
+            if (header != null
+                    && requireNonNull(outcomes.get(header.transactionId())).failure() != null) {
+                continue;
+            }
             long hash = Hashing.combine(Hashing.combine(Hashing.SEED, input.timestamp()), segment.order());
             getTables()
                     .keepOwnChanges(
-                            segment.order(),
+                            header == null ? segment.order() : RoutedChanges.CONDITIONAL_ORDER,
                             segment.segment(),
                             segment.skipCount(),
                             Hashing.getRangeIndex(hash, configuration.shardCount()));

@@ -50,17 +50,17 @@ final class ReplicatedEngine implements AutoCloseable {
 
     List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
         int shardCount = configuration.shardCount();
-        int stageCount = 0;
+
         for (int index = 0; index < shardCount; index++) {
             List<InputSegment> assigned = new ArrayList<>();
             for (int order = index; order < segments.size(); order += shardCount) {
                 assigned.add(new InputSegment(order, segments.get(order), 0));
             }
             for (List<Shard> shards : replicas) {
-                stageCount = shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog));
+                shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog));
             }
         }
-        runStages(stageCount);
+        runStages();
         List<List<StepOutput>> outputs = replicas.stream()
                 .map(shards -> shards.stream().map(shard -> shard.finishStep()).toList())
                 .toList();
@@ -74,9 +74,9 @@ final class ReplicatedEngine implements AutoCloseable {
                 .toList();
     }
 
-    private void runStages(int stageCount) {
+    private void runStages() {
         List<List<byte[] @Nullable []>> outboxes = List.of();
-        for (int stage = 0; stage < stageCount; stage++) {
+        for (int stage = 0; replicas.getFirst().getFirst().hasNextStage(); stage++) {
             List<List<byte[] @Nullable []>> sent = new ArrayList<>();
             for (int index = 0; index < configuration.shardCount(); index++) {
                 sent.add(new ArrayList<>());

@@ -21,6 +21,7 @@ import dev.lockstep.worker.output.Subscription;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ReadService;
 import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.replay.OutcomeReader;
 import dev.lockstep.worker.replay.ReplayService;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.status.HeartbeatRelay;
@@ -64,8 +65,12 @@ public final class WorkerNode {
                 new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
                 configuration,
                 new ArrayDeque<>());
-        this.replays =
-                new ReplayService(messenger, sequencers, configuration.memoryBudget(), configuration.threadCount());
+        this.replays = new ReplayService(
+                messenger,
+                sequencers,
+                new OutcomeReader(context.caller(), () -> topology.serving()),
+                configuration.memoryBudget(),
+                configuration.threadCount());
         new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
         registerMessageHandlers();
         registerRequestHandlers();

@@ -25,8 +25,17 @@ public record Section(int channel, ByteReader body) {
     public static final int SWITCH_PLAN = 2;
     /** Names an operator that has failed on the sender. */
     public static final int OPERATOR_FAILED = 3;
+    /** Announces a conditional transaction to every shard. */
+    public static final int WRITE_TRANSACTION = 4;
+
+    /** Changes of conditional transactions on their way to the shard that owns their primary key. */
+    public static final int WRITE_CHANGES = 5;
+
+    /** What the sender has found in one round of evaluating the conditional transactions. */
+    public static final int WRITE_VOTE = 6;
+
     /** The lowest channel of an exchange operator. */
-    public static final int FIRST_EXCHANGE = 4;
+    public static final int FIRST_EXCHANGE = 7;
 
     public static Section readFrom(ByteReader payload) {
         return new Section(payload.readVarintAsInt(), payload.readSlice(payload.readInt()));

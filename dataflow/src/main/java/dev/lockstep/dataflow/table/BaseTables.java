@@ -3,6 +3,8 @@ package dev.lockstep.dataflow.table;
 import com.google.common.collect.Iterables;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -24,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's base tables. In each step, stage 0 calls {@link #route} for the shard's segments, and stage 1 calls {@link
  * #receive} for what the other shards routed here and then {@link #apply}. What is routed is a sequence of
- *
- * <pre>
- * | the segment's order | whether it edits a keyless table | byte count: 4 bytes | a {@link ChangeList} |
- * </pre>
+ * {@link RoutedChanges}.
  */
 public final class BaseTables {
     /** Small shares are merged up to this many changes, so that probes and chunks are batched at any shard count. */
@@ -58,7 +58,7 @@ public final class BaseTables {
     private ByteWriter ownShares = new ByteWriter();
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
-    private record Share(long order, Runnable loader) {}
+    private record Share(long order, boolean hasPermanentOverflows, Runnable loader) {}
 
     public BaseTables(StateStore store, int shardIndex, int shardCount) {
         this.store = store;
@@ -107,7 +107,7 @@ public final class BaseTables {
      */
     public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
         if (shardCount == 1 && skipCount == 0 && isLoaded()) {
-            shares.add(new Share(order, () -> segment.appendTo(pending, codec, pool)));
+            shares.add(new Share(order, segment.hasPermanentOverflows(), () -> segment.appendTo(pending, codec, pool)));
             return;
         }
         router.split(
@@ -123,14 +123,25 @@ public final class BaseTables {
         router.split(order, segment, skipCount, homeShard, shard -> shard == shardIndex ? ownShares : null);
     }
 
+    /** See {@link ChangeRouter#splitStatements}. This shard's shares are written like the others, and not kept. */
+    public void routeStatements(
+            ChangeSegment chunk,
+            StatementHeader header,
+            Function<StatementChanges, IntFunction<@Nullable ByteWriter>> writerFactory) {
+        router.splitStatements(chunk, header, shardIndex, writerFactory);
+    }
+
     /** Consumes the rest of {@code reader}, whose array must stay unchanged until {@link #apply} returns. */
     public void receive(ByteReader reader) {
         while (reader.hasRemaining()) {
-            long order = reader.readVarint();
-            reader.readBoolean();
-            ByteReader changes = reader.readSlice(reader.readInt());
-            shares.add(new Share(order, () -> pending.appendEncoded(changes, codec, pool)));
+            addChanges(RoutedChanges.readFrom(reader));
         }
+    }
+
+    /** Adds changes to the step. Those of equal order apply in the order of these calls. */
+    public void addChanges(RoutedChanges changes) {
+        shares.add(new Share(
+                changes.order(), changes.hasPermanentOverflows(), () -> changes.appendTo(pending, codec, pool)));
     }
 
     /** Returns whether a restore has loaded all rows of the keyless tables. */
@@ -147,9 +158,7 @@ public final class BaseTables {
         boolean hasEdit = false;
         for (ByteReader reader : Iterables.concat(inbox, List.of(readOwnShares()))) {
             while (reader.hasRemaining()) {
-                reader.readVarint();
-                hasEdit |= reader.readBoolean();
-                reader.skip(reader.readInt());
+                hasEdit |= RoutedChanges.readFrom(reader).editsKeylessTable();
             }
         }
         return hasEdit
@@ -159,10 +168,14 @@ public final class BaseTables {
 
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
     public void apply(Consumer<TableDelta> consumer) {
-        ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates);
+        ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates, false);
         receive(readOwnShares());
         shares.sort(Comparator.comparingLong(Share::order));
         for (Share share : shares) {
+            if (share.hasPermanentOverflows() != context.hasPermanentOverflows()) {
+                applyPending(context);
+                context = new ApplyContext(context.timestamp(), consumer, missedUpdates, share.hasPermanentOverflows());
+            }
             share.loader().run();
             if (pending.getChangeCount() >= TARGET_PENDING_COUNT) {
                 applyPending(context);
@@ -174,7 +187,9 @@ public final class BaseTables {
         if (pending.getChangeCount() > 0) {
             applyPending(context);
         }
-        tables.values().forEach(table -> table.expireRows(context));
+        for (BaseTable table : tables.values()) {
+            table.expireRows(context);
+        }
     }
 
     private Stream<KeylessTable> streamKeylessTables() {

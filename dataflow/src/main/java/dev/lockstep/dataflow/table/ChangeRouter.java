@@ -2,6 +2,8 @@ package dev.lockstep.dataflow.table;
 
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
@@ -9,7 +11,9 @@ import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.ValuePool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,7 @@ final class ChangeRouter {
     private final IntArrayList[] changeIndexesByShard;
     private final IntArrayList usedShards = new IntArrayList();
     private final ChangeList share = new ChangeList();
+    private int[][] shardsByGroup = {};
 
     ChangeRouter(int shardCount, IntFunction<@Nullable BaseTable> tableById) {
 
@@ -52,29 +57,76 @@ final class ChangeRouter {
             int skipCount,
             int homeShard,
             IntFunction<@Nullable ByteWriter> writerByShard) {
-        int firstChange = segment.appendTo(source, codec, pool)[skipCount];
-        int[] rows = source.computeRows();
-        assignChanges(rows, firstChange, homeShard);
+        int firstChange = decodeSegment(segment, homeShard)[skipCount];
+        boolean hasPermanentOverflows = segment.hasPermanentOverflows();
+        splitRange(
+                source.computeRows(),
+                firstChange,
+                source.getChangeCount(),
+                writerByShard,
+                writer -> writer.writeSignedVarint(order).writeBoolean(hasPermanentOverflows));
+        releaseSegment();
+    }
+
+    /**
+     * Splits a chunk of a conditional transaction, with a share for each statement and shard.
+     *
+     * @param writerFactory is asked once for each statement, and its result once for each share
+     */
+    void splitStatements(
+            ChangeSegment chunk,
+            StatementHeader header,
+            int homeShard,
+            Function<StatementChanges, IntFunction<@Nullable ByteWriter>> writerFactory) {
+        decodeSegment(chunk, homeShard);
+        for (StatementChanges statement :
+                StatementChanges.splitChanges(source, header.firstStatementIndex(), header.changeCounts())) {
+            splitRange(
+                    statement.rows(),
+                    statement.from(),
+                    statement.to(),
+                    writerFactory.apply(statement),
+                    writer -> writer.writeSignedVarint(RoutedChanges.CONDITIONAL_ORDER)
+                            .writeBoolean(false));
+        }
+        releaseSegment();
+    }
+
+    private int[] decodeSegment(ChangeSegment segment, int homeShard) {
+        int[] transactionStarts = segment.appendTo(source, codec, pool);
+        shardsByGroup = new int[source.getGroups().size()][];
+        Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index), homeShard));
+        return transactionStarts;
+    }
+
+    private void releaseSegment() {
+        source.clear();
+        pool.sweep();
+    }
+
+    /** Writes the changes {@code from} up to {@code to} as {@link RoutedChanges}, which {@code prefixWriter} begins. */
+    private void splitRange(
+            int[] rows,
+            int from,
+            int to,
+            IntFunction<@Nullable ByteWriter> writerByShard,
+            UnaryOperator<ByteWriter> prefixWriter) {
+        assignChanges(rows, from, to);
         for (int shard : usedShards) {
             IntArrayList indexes = changeIndexesByShard[shard];
             ByteWriter writer = writerByShard.apply(shard);
             if (writer != null) {
                 share.appendSelection(source, rows, indexes.elements(), indexes.size());
-                writeShare(order, writer);
+                writeShare(prefixWriter.apply(writer));
                 share.clear();
             }
             indexes.clear();
         }
         usedShards.clear();
-        source.clear();
-        pool.sweep();
     }
 
-    private void writeShare(long order, ByteWriter writer) {
-        int start = writer.writeVarint(order)
-                .writeBoolean(editsKeylessTable())
-                .writeInt(0)
-                .getSize();
+    private void writeShare(ByteWriter writer) {
+        int start = writer.writeBoolean(editsKeylessTable()).writeInt(0).getSize();
         share.encode(codec, pool, writer);
         LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
     }
@@ -90,10 +142,8 @@ final class ChangeRouter {
         return false;
     }
 
-    private void assignChanges(int[] rows, int firstChange, int homeShard) {
-        int[][] shardsByGroup = new int[source.getGroups().size()][];
-        Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index), homeShard));
-        for (int index = firstChange; index < rows.length; index++) {
+    private void assignChanges(int[] rows, int from, int to) {
+        for (int index = from; index < to; index++) {
             int shard = shardsByGroup[source.getGroupIndex(index)][rows[index]];
             if (shard >= 0) {
                 assignChange(index, shard);

@@ -1,7 +1,6 @@
 package dev.lockstep.dataflow.table;
 
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression.ColumnReference;
@@ -12,17 +11,14 @@ import dev.lockstep.expression.value.FixedPoint;
 import org.jspecify.annotations.Nullable;
 
 /** Adds amounts to the cells of one column. A sum that does not fit is an error; NULL and errors absorb any amount. */
-final class ColumnAdder {
-    private static final long NUMERIC_OVERFLOW = Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE);
-    private static final long DATETIME_OVERFLOW = Words.fromError(ErrorCode.DATETIME_OUT_OF_RANGE);
-
+public final class ColumnAdder {
     private final DataType type;
     private final ValuePool pool;
 
     /** Null for fixed-point types, whose words add as integers. */
     private final @Nullable Evaluator evaluator;
 
-    ColumnAdder(DataType type, ValuePool pool) {
+    public ColumnAdder(DataType type, ValuePool pool) {
         this.type = type;
         this.pool = pool;
         this.evaluator = type.isFixedPoint()
@@ -32,12 +28,11 @@ final class ColumnAdder {
                         pool);
     }
 
-    /** Returns whether a cell holds an overflow error, which no update clears; only replacing or deleting its row does. */
-    static boolean hasOverflowed(long cell) {
-        return cell == NUMERIC_OVERFLOW || cell == DATETIME_OVERFLOW;
+    DataType getType() {
+        return type;
     }
 
-    long add(long cell, long amount) {
+    public long add(long cell, long amount) {
         if (evaluator != null) {
             return evaluator.evaluate(new long[] {cell, amount});
         }

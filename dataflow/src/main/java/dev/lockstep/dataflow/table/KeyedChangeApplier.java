@@ -124,19 +124,19 @@ final class KeyedChangeApplier {
                 }
             }
             if (updateCount > 0) {
-                applyUpdates(group, updateCount);
+                applyUpdates(group, updateCount, context);
             }
         }
     }
 
     private void recordMissedChange(PreparedGroup group, int sourceRow, ApplyContext context) {
-        if (group.kind() != ChangeKind.DELETE) {
+        if (!group.kind().isDelete()) {
             context.missedUpdates().record(context.timestamp(), definition, group.group(), sourceRow);
         }
     }
 
     /** Applies a run of updates column by column. Each changes only its own column, so a row may repeat. */
-    private void applyUpdates(PreparedGroup group, int count) {
+    private void applyUpdates(PreparedGroup group, int count, ApplyContext context) {
         long[][] columns = group.group().words().getColumns();
         int firstDeltaRow = writer.beginUpdates(updatedRows, count);
         int wordIndex = key.length;
@@ -144,7 +144,7 @@ final class KeyedChangeApplier {
             long[] words = columns[wordIndex++];
             for (int index = 0; index < count; index++) {
                 long cell = rows.get(updatedRows[index], column);
-                long word = ColumnAdder.hasOverflowed(cell) ? cell : words[sourceRows[index]];
+                long word = context.isAssignable(cell) ? words[sourceRows[index]] : cell;
                 writer.replaceCell(updatedRows[index], column, firstDeltaRow + 2 * index, cell, word);
             }
         }
@@ -154,12 +154,12 @@ final class KeyedChangeApplier {
             long[] amounts = columns[wordIndex++];
             for (int index = 0; index < count; index++) {
                 long cell = rows.get(updatedRows[index], column);
-                writer.replaceCell(
-                        updatedRows[index],
-                        column,
-                        firstDeltaRow + 2 * index,
-                        cell,
-                        adder.add(cell, amounts[sourceRows[index]]));
+                long amount = amounts[sourceRows[index]];
+                long sum = adder.add(cell, amount);
+                if (sum == OverflowSums.OVERFLOW && !context.hasPermanentOverflows()) {
+                    sum = table.getOverflowSums().addAmount(updatedRows[index], column, adder.getType(), amount);
+                }
+                writer.replaceCell(updatedRows[index], column, firstDeltaRow + 2 * index, cell, sum);
             }
         }
     }
@@ -185,12 +185,11 @@ final class KeyedChangeApplier {
     }
 
     private void applyToRow(PreparedGroup group, int row) {
-        if (group.kind() == ChangeKind.DELETE) {
-
+        if (!group.kind().isDelete()) {
+            updateByRule(group, row);
+        } else if (group.rule() == null || group.rule().matches(loadRuleRow(row))) {
             writer.deleteRow(row);
             areBlockRowsStale = true;
-        } else {
-            updateByRule(group, row);
         }
     }
 
@@ -261,9 +260,7 @@ final class KeyedChangeApplier {
                 toStoredColumns(shape.getSetColumns()),
                 toStoredColumns(shape.getAddColumns()),
                 adders,
-                kind.hasRule()
-                        ? new RuleEvaluator(shape.getRule(), definition, table.getPool(), context.timestamp())
-                        : null);
+                kind.hasRule() ? new RuleEvaluator(shape.getRule(), definition, table.getPool(), context) : null);
     }
 
     private ColumnAdder getAdder(int column) {

@@ -93,6 +93,7 @@ final class KeyedRowWriter {
         deltaColumns[column][deltaRow] = oldWord;
         deltaColumns[column][deltaRow + 1] = word;
         if (word != oldWord) {
+            releaseCell(row, column, oldWord);
 
             rows.set(row, column, word);
             int tableColumn = table.getTableColumn(column);
@@ -107,6 +108,7 @@ final class KeyedRowWriter {
         int index = addDeltaRow(-1);
         for (int column = 0; column < deltaColumns.length; column++) {
             deltaColumns[column][index] = rows.get(row, column);
+            releaseCell(row, column, deltaColumns[column][index]);
         }
         rows.remove(row);
         delta.markInsertOrDelete();
@@ -121,6 +123,12 @@ final class KeyedRowWriter {
 
     void flush(ApplyContext context) {
         delta.flush(context.consumer());
+    }
+
+    private void releaseCell(int row, int column, long oldWord) {
+        if (oldWord == OverflowSums.OVERFLOW) {
+            table.getOverflowSums().removeSum(row, column);
+        }
     }
 
     private int addDeltaRow(long weight) {

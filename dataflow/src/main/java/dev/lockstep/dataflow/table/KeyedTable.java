@@ -6,29 +6,25 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * A table with a primary key, hashed on that key. A stored row has the key's columns first and then the others in table
- * order. Keys are stored normalized, so that values that SQL considers equal, such as 1.0 and 1.00, are one key.
+ * order. Keys are stored {@linkplain KeyNormalizer normalized}.
  */
 public final class KeyedTable extends BaseTable {
     private final StateStore store;
     private final RowTable rows;
     private final int[] tableColumnByStored;
     private final int[] storedColumnByTable;
-    private final Map<Integer, Expression> normalizerByKeyIndex = new HashMap<>();
+    private final KeyNormalizer keyNormalizer;
+    private final OverflowSums overflowSums;
     private final KeyedRowWriter writer;
     private final KeyedChangeApplier applier;
 
@@ -45,14 +41,8 @@ public final class KeyedTable extends BaseTable {
                 TableLayout.of(key.length, columnCount - key.length).withVersioning(true);
         rows = store.openTable(getStateName(definition.id()), key.length > 1 ? layout.withGroupWidth(1) : layout);
         rows.allowPatches();
-        for (int index = 0; index < key.length; index++) {
-            Expression column = new Expression.ColumnReference(
-                    0, definition.columns().get(key[index]).type());
-            Expression normalized = Calls.normalizeKey(column);
-            if (!normalized.equals(column)) {
-                normalizerByKeyIndex.put(index, normalized);
-            }
-        }
+        keyNormalizer = new KeyNormalizer(definition);
+        overflowSums = new OverflowSums(store, definition.id(), rows);
         writer = new KeyedRowWriter(this);
         applier = new KeyedChangeApplier(this, writer);
     }
@@ -72,6 +62,22 @@ public final class KeyedTable extends BaseTable {
         long[][] columns = new long[storedColumnByTable.length][];
         Arrays.setAll(columns, column -> storedRows.getColumn(storedColumnByTable[column]));
         return new Batch(columns, storedRows.getWeights(), storedRows.getRowCount());
+    }
+
+    /** Replaces each overflow error of a fixed-point column in {@code storedRows} by the cell's current exact sum. */
+    public void restoreExactSums(Batch storedRows) {
+        int keyWidth = rows.getLayout().keyWidth();
+        for (int column = keyWidth; column < storedRows.getColumnCount(); column++) {
+            long[] words = storedRows.getColumn(column);
+            boolean isFixedPoint =
+                    getDefinition().columns().get(getTableColumn(column)).type().isFixedPoint();
+            for (int index = 0; isFixedPoint && index < storedRows.getRowCount(); index++) {
+                if (words[index] == OverflowSums.OVERFLOW) {
+                    int row = rows.find(Arrays.copyOf(storedRows.copyRow(index), keyWidth));
+                    words[index] = row == RowTable.ABSENT ? words[index] : overflowSums.findSum(row, column);
+                }
+            }
+        }
     }
 
     @Override
@@ -107,6 +113,10 @@ public final class KeyedTable extends BaseTable {
         }
     }
 
+    OverflowSums getOverflowSums() {
+        return overflowSums;
+    }
+
     ValuePool getPool() {
         return store.getPool();
     }
@@ -120,12 +130,7 @@ public final class KeyedTable extends BaseTable {
         boolean isInsert = group.shape().getKind().isInsert();
         long[][] keyColumns = new long[rows.getLayout().keyWidth()][];
         Arrays.setAll(keyColumns, index -> group.words().getColumn(isInsert ? tableColumnByStored[index] : index));
-        normalizerByKeyIndex.forEach((index, expression) -> {
-            Evaluator normalizer = Evaluator.create(expression, groupPool);
-            for (int row = 0; row < group.words().getRowCount(); row++) {
-                keyColumns[index][row] = normalizer.evaluate(new long[] {keyColumns[index][row]});
-            }
-        });
+        keyNormalizer.normalizeKeys(keyColumns, group.words().getRowCount(), groupPool);
         return keyColumns;
     }
 

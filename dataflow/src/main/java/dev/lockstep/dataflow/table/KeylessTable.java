@@ -196,9 +196,8 @@ public final class KeylessTable extends BaseTable {
     }
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
-        RuleEvaluator rule =
-                new RuleEvaluator(group.shape().getRule(), getDefinition(), store.getPool(), context.timestamp());
-        RowEditor editor = group.shape().getKind() == ChangeKind.DELETE_WHERE
+        RuleEvaluator rule = new RuleEvaluator(group.shape().getRule(), getDefinition(), store.getPool(), context);
+        RowEditor editor = group.shape().getKind().isDelete()
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
         try (RowSelector selector = rule.createSelector(getRowCount())) {

@@ -12,23 +12,26 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Evaluates a {@link RowRule} at one timestamp. A transaction never aborts, so errors become data: an assignment that
- * fails, yields NULL for a NOT NULL column, or whose predicate fails stores an error in its cell. A delete keeps a row
- * for which its predicate fails. A cell that {@linkplain ColumnAdder#hasOverflowed has overflowed} is not assigned.
+ * Evaluates a {@link RowRule} at one timestamp. The rules of a committed conditional transaction never fail. In the log of
+ * release 0.1.0 they may: an assignment that fails, yields NULL for a NOT NULL column, or whose predicate fails stores an
+ * error in its cell, and a delete keeps a row for which its predicate fails.
  */
 final class RuleEvaluator {
     private final TableDefinition table;
     private final ValuePool pool;
+    private final ApplyContext context;
     private final Expression boundPredicate;
     private final Evaluator predicate;
     private final int[] columns;
     private final Evaluator[] values;
     private final long[] results;
 
-    RuleEvaluator(RowRule rule, TableDefinition table, ValuePool pool, long timestamp) {
+    RuleEvaluator(RowRule rule, TableDefinition table, ValuePool pool, ApplyContext context) {
+        long timestamp = context.timestamp();
         List<RowRule.Assignment> assignments = rule.assignments();
         this.table = table;
         this.pool = pool;
+        this.context = context;
         this.boundPredicate = Expressions.bindNow(rule.predicate(), timestamp);
         this.predicate = Evaluator.create(boundPredicate, pool);
         this.columns =
@@ -61,7 +64,7 @@ final class RuleEvaluator {
         }
         boolean isChanged = false;
         for (int index = 0; index < columns.length; index++) {
-            if (!ColumnAdder.hasOverflowed(row[columns[index]])) {
+            if (context.isAssignable(row[columns[index]])) {
                 isChanged |= row[columns[index]] != results[index];
                 row[columns[index]] = results[index];
             }

@@ -9,6 +9,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One shard's complete state at a timestamp, as references to stored parts, some of them written by earlier
@@ -117,11 +118,11 @@ public record CheckpointManifest(
     }
 
     /** Returns a manifest that restores only the table or log called {@code name}. */
-    public CheckpointManifest selectState(String name) {
+    public CheckpointManifest selectState(Set<String> names) {
         List<Table> selectedTables =
-                tables.stream().filter(table -> table.name().equals(name)).toList();
+                tables.stream().filter(table -> names.contains(table.name())).toList();
         List<Log> selectedLogs =
-                logs.stream().filter(log -> log.name().equals(name)).toList();
+                logs.stream().filter(log -> names.contains(log.name())).toList();
         return new CheckpointManifest(
                 timestamp,
                 range,

@@ -11,6 +11,7 @@ import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -26,7 +27,7 @@ final class LiveOutput {
     private final CoordinatorClient coordinator;
     private final ReplayVerifier verifier;
     private Consumer<CompletedTimestamp> listener = _ -> {};
-    private ViewSelection selection = ViewSelection.EMPTY;
+    private ViewSelection selection = ViewSelection.WRITE_OUTCOMES;
     private long version;
     private long publishedTimestamp;
     private @Nullable Connection connection;
@@ -63,7 +64,7 @@ final class LiveOutput {
 
     void setSelection(long newVersion, ViewSelection newSelection) {
         version = newVersion;
-        selection = newSelection;
+        selection = ViewSelection.unite(List.of(newSelection, ViewSelection.WRITE_OUTCOMES));
         renewSubscription();
     }
 

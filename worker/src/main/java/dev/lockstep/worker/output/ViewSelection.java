@@ -1,11 +1,13 @@
 package dev.lockstep.worker.output;
 
+import dev.lockstep.dataflow.write.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,6 +20,9 @@ import java.util.TreeMap;
  */
 public record ViewSelection(ViewSet views, Map<Integer, Keys> keysByView) {
     public static final ViewSelection EMPTY = new ViewSelection(ViewSet.EMPTY, Map.of());
+
+    /** The outcomes of conditional transactions. */
+    public static final ViewSelection WRITE_OUTCOMES = ofViews(List.of(WriteOutcome.VIEW_ID));
 
     /** The rows whose word at {@code columnIndex} has one of the ascending {@code hashes} as its {@link ValuePool#hash}. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -39,7 +44,7 @@ public record ViewSelection(ViewSet views, Map<Integer, Keys> keysByView) {
     }
 
     /** Returns a selection that includes all of {@code selections}. */
-    static ViewSelection unite(Collection<ViewSelection> selections) {
+    public static ViewSelection unite(Collection<ViewSelection> selections) {
         Builder builder = new Builder();
         for (ViewSelection selection : selections) {
             for (int viewId : selection.views.ids()) {

@@ -27,15 +27,22 @@ public final class ReplayService {
 
     private final Environment environment;
     private final SequencerClient sequencers;
+    private final OutcomeReader outcomes;
     private final MemoryBudget memoryBudget;
     private final int threadCount;
     private final List<Executor> executors = new ArrayList<>();
     private final Map<Key, ShardReplay> replays = new LinkedHashMap<>();
 
     /** Registers the handler of {@link ReplayRead}. Replays share up to {@code threadCount} threads of their own. */
-    public ReplayService(Messenger messenger, SequencerClient sequencers, MemoryBudget memoryBudget, int threadCount) {
+    public ReplayService(
+            Messenger messenger,
+            SequencerClient sequencers,
+            OutcomeReader outcomes,
+            MemoryBudget memoryBudget,
+            int threadCount) {
         this.environment = messenger.getEnvironment();
         this.sequencers = sequencers;
+        this.outcomes = outcomes;
         this.memoryBudget = memoryBudget;
         this.threadCount = threadCount;
         messenger.register(ReplayRead.TYPE, (_, read) -> readPage(read));
@@ -55,6 +62,7 @@ public final class ReplayService {
                         _ -> new ShardReplay(
                                 environment,
                                 sequencers,
+                                outcomes,
                                 getExecutor(key.shardIndex),
                                 ShardConfiguration.of(key.shardIndex, key.shardCount, memoryBudget),
                                 key.tableId,

@@ -11,6 +11,7 @@ import dev.lockstep.dataflow.StepInput;
 import dev.lockstep.dataflow.TableReplay;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.sequencer.InputEntry;
@@ -23,6 +24,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.checkpoint.GroupManifest;
 import dev.lockstep.worker.checkpoint.PartPipeline;
+import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
@@ -43,6 +45,7 @@ final class ShardReplay {
 
     private final Environment environment;
     private final SequencerClient sequencers;
+    private final OutcomeReader outcomes;
     private final Executor executor;
     private final BlobAccess blobs;
 
@@ -60,12 +63,14 @@ final class ShardReplay {
     ShardReplay(
             Environment environment,
             SequencerClient sequencers,
+            OutcomeReader outcomes,
             Executor executor,
             ShardConfiguration configuration,
             int tableId,
             Checkpoint base) {
         this.environment = environment;
         this.sequencers = sequencers;
+        this.outcomes = outcomes;
         this.executor = executor;
         this.blobs = new BlobAccess(environment, sequencers.getLogClient());
         this.appliedTimestamp = base.timestamp();
@@ -150,7 +155,10 @@ final class ShardReplay {
             isApplying = true;
             environment.whenComplete(
                     sequencers.fetchRecords(appliedTimestamp, FETCH_RECORD_COUNT),
-                    records -> readInput(selectBatch(records)),
+                    records -> environment.whenComplete(
+                            outcomes.readOutcomes(appliedTimestamp),
+                            page -> readInput(selectBatch(records, page.throughTimestamp()), page),
+                            _ -> retryLater()),
                     _ -> retryLater());
         }
     }
@@ -160,11 +168,13 @@ final class ShardReplay {
     }
 
     /** Returns the leading records, through the one that reaches the target or the size limit. */
-    private List<TimestampRecord> selectBatch(List<TimestampRecord> records) {
+    private List<TimestampRecord> selectBatch(List<TimestampRecord> records, long maxTimestamp) {
         List<TimestampRecord> batch = new ArrayList<>();
         long sizeBytes = 0;
         for (TimestampRecord record : records) {
-            if (record.previousTimestamp() < targetTimestamp && sizeBytes < MAX_BATCH_BYTES) {
+            if (record.previousTimestamp() < targetTimestamp
+                    && record.timestamp() <= maxTimestamp
+                    && sizeBytes < MAX_BATCH_BYTES) {
                 batch.add(record);
                 sizeBytes += record.entries().stream()
                         .mapToLong(InputEntry::getSizeBytes)
@@ -174,14 +184,20 @@ final class ShardReplay {
         return batch;
     }
 
-    private void readInput(List<TimestampRecord> records) {
+    private void readInput(List<TimestampRecord> records, HistoryPage page) {
         if (records.isEmpty()) {
             retryLater();
             return;
         }
         Futures.collectAll(records.stream().map(this::readSegments).toList())
                 .thenAccept(inputs -> submitTask(() -> {
-                    inputs.forEach(input -> getTable().applyTimestamp(input.get()));
+                    for (int index = 0; index < inputs.size(); index++) {
+                        getTable()
+                                .applyTimestamp(
+                                        inputs.get(index).get(),
+                                        WriteOutcome.decodeOutcomes(
+                                                page.timestamps().get(index).deltas()));
+                    }
                     return () -> finishBatch(records.getLast().timestamp());
                 }));
     }

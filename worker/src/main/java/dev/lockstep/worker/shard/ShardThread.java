@@ -60,7 +60,7 @@ public final class ShardThread {
     private PartQueue deferredParts = new PartQueue();
     private @Nullable Runnable blockedStage;
     private boolean isInStep;
-    private int stageCount;
+
     private long stepStartNanos;
     private long readDeadlineNanos;
 
@@ -139,7 +139,7 @@ public final class ShardThread {
                     }
                     isInStep = true;
                     stepStartNanos = environment.getClock().getNanos();
-                    stageCount = getShard().beginStep(stepInput);
+                    getShard().beginStep(stepInput);
                     return new StageResult(getShard().runStage(0, List.of()), null);
                 },
                 receiver);
@@ -153,7 +153,7 @@ public final class ShardThread {
                         return null;
                     }
                     byte[][] outbox = getShard().runStage(stage, inbox);
-                    return new StageResult(outbox, stage == stageCount - 1 ? finishStep() : null);
+                    return new StageResult(outbox, getShard().hasNextStage() ? null : finishStep());
                 },
                 receiver);
     }

@@ -1,0 +1,106 @@
+package dev.lockstep.dataflow.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.FixedPoint;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableLayout;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
+/**
+ * The exact sums of a keyed table's cells that additions have taken out of their column's range. Such a cell holds
+ * {@link #OVERFLOW} until a later addition brings the sum back, or the cell is replaced. The state exists only once a
+ * cell has overflowed; its key is the row's key and the stored column.
+ */
+public final class OverflowSums {
+    static final long OVERFLOW = Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE);
+
+    private final StateStore store;
+    private final ValuePool pool;
+    private final RowTable rows;
+    private final String stateName;
+    private final long[] sumKey;
+
+    OverflowSums(StateStore store, int tableId, RowTable rows) {
+        this.store = store;
+        this.pool = store.getPool();
+        this.rows = rows;
+        stateName = getStateName(tableId);
+        sumKey = new long[rows.getLayout().keyWidth() + 1];
+    }
+
+    /** Returns the name under which the state store and the checkpoints hold a table's sums. */
+    public static String getStateName(int tableId) {
+        return "overflows/" + tableId;
+    }
+
+    /** Adds {@code amount} to a cell that has overflowed or overflows now, and returns the cell's new word. */
+    long addAmount(int row, int column, DataType type, long amount) {
+        long cell = rows.get(row, column);
+        long oldSum = cell == OVERFLOW ? findSum(row, column) : cell;
+        if (oldSum == OVERFLOW) {
+            return OVERFLOW;
+        }
+        if (type.isFixedPoint()) {
+            long sum = FixedPoint.add(oldSum, amount, pool);
+            putSum(row, column, sum);
+            return FixedPoint.checkRange(sum, type, pool);
+        }
+        if (type.isFloatingPoint() && !Double.isFinite(Words.toDouble(amount))) {
+            return amount;
+        }
+        BigDecimal sum = (cell == OVERFLOW ? new BigDecimal(TextWords.toString(oldSum, pool)) : toDecimal(cell, type))
+                .add(toDecimal(amount, type));
+        putSum(row, column, TextWords.fromString(sum.toString(), pool));
+        try {
+            return TextInput.parse(sum.toString(), type, pool);
+        } catch (LockstepException _) {
+            return OVERFLOW;
+        }
+    }
+
+    /**
+     * Returns a cell's sum: a word of unlimited range for a fixed-point column, and decimal text for another. Returns
+     * {@link #OVERFLOW} if the cell's error is not from an addition.
+     */
+    long findSum(int row, int column) {
+        RowTable sums = store.findTable(stateName);
+        int sumRow = sums == null ? RowTable.ABSENT : sums.find(loadKey(row, column));
+        return sumRow == RowTable.ABSENT ? OVERFLOW : requireNonNull(sums).get(sumRow, sumKey.length);
+    }
+
+    /** Forgets the sum of a cell that is about to lose its error. */
+    void removeSum(int row, int column) {
+        if (findSum(row, column) != OVERFLOW) {
+            RowTable sums = requireNonNull(store.findTable(stateName));
+            sums.remove(sums.find(sumKey));
+        }
+    }
+
+    private void putSum(int row, int column, long sum) {
+        RowTable sums = store.openTable(
+                stateName,
+                TableLayout.of(sumKey.length, 1)
+                        .withPartitioning(rows.getLayout().partitioning()));
+        sums.set(sums.findOrInsert(loadKey(row, column)), sumKey.length, sum);
+    }
+
+    private BigDecimal toDecimal(long word, DataType type) {
+        return type.isFloatingPoint() ? new BigDecimal(Words.toDouble(word)) : Values.toBigDecimal(word, type, pool);
+    }
+
+    private long[] loadKey(int row, int column) {
+        Arrays.setAll(sumKey, index -> index < sumKey.length - 1 ? rows.get(row, index) : column);
+        return sumKey;
+    }
+}

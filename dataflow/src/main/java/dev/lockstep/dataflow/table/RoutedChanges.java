@@ -1,0 +1,34 @@
+package dev.lockstep.dataflow.table;
+
+import dev.lockstep.change.ChangeList;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ValuePool;
+
+/**
+ * One shard's share of a segment or statement, as {@link ChangeRouter} writes it:
+ *
+ * <pre>
+ * | order | has permanent overflows | edits a keyless table | byte count: 4 bytes | a {@link ChangeList} |
+ * </pre>
+ *
+ * @param order the segment's rank among all segments of the timestamp
+ */
+public record RoutedChanges(long order, boolean hasPermanentOverflows, boolean editsKeylessTable, ByteReader bytes) {
+    /** The order of all conditional transactions, which precede the other transactions of their timestamp. */
+    public static final long CONDITIONAL_ORDER = -1;
+
+    /** Reads a share without copying it, so the array of {@code reader} must stay unchanged. */
+    public static RoutedChanges readFrom(ByteReader reader) {
+        return new RoutedChanges(
+                reader.readSignedVarint(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readSlice(reader.readInt()));
+    }
+
+    /** Decodes the changes. It may be called repeatedly. */
+    public void appendTo(ChangeList changes, ColumnCodec codec, ValuePool pool) {
+        changes.appendEncoded(new ByteReader(bytes.getArray(), bytes.getPosition(), bytes.getRemaining()), codec, pool);
+    }
+}

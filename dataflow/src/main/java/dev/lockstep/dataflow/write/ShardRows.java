@@ -1,0 +1,53 @@
+package dev.lockstep.dataflow.write;
+
+import dev.lockstep.change.RowRule;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.table.BaseTable;
+import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.dataflow.table.TableDelta;
+import dev.lockstep.state.RowTable;
+import java.util.Arrays;
+import java.util.List;
+
+/** A shard's rows of one table at the end of the previous timestamp, with their handles in {@code pool}. */
+record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
+    @Override
+    public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
+        KeyedTable keyedTable = (KeyedTable) table;
+        long[][] keyColumns = new long[keys.getColumnCount()][keys.getRowCount()];
+        for (int column = 0; column < keyColumns.length; column++) {
+            long[] words = keys.getColumn(column);
+            Arrays.setAll(keyColumns[column], row -> pool.importWord(words[row], keyPool));
+        }
+        int[] rowIds = new int[keys.getRowCount()];
+        keyedTable.getRows().findAll(keyColumns, rowIds.length, rowIds);
+        int foundCount = 0;
+        for (int rowId : rowIds) {
+            if (rowId != RowTable.ABSENT) {
+                rowIds[foundCount++] = rowId;
+            }
+        }
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        keyedTable.getRows().readRows(rowIds, foundCount, rows);
+        keyedTable.restoreExactSums(rows);
+        consumer.acceptRows(keyedTable.toTableOrder(rows), pool);
+    }
+
+    @Override
+    public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        boolean continues = true;
+        for (long position = 0, end; continues && position < table.getPositionLimit(); position = end) {
+            end = table.getRangeEnd(position, TableDelta.MAX_ROW_COUNT / 2);
+            rows.clear();
+            table.scanRange(position, end, rows::appendAll);
+            continues = consumer.acceptRows(rows, pool);
+        }
+    }
+
+    @Override
+    public long estimateScanSize() {
+        return table.getRowCount();
+    }
+}

@@ -1,0 +1,44 @@
+package dev.lockstep.dataflow.write;
+
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.table.RoutedChanges;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * One shard's changes of one statement, from one chunk of a conditional transaction.
+ *
+ * @param order the chunk's rank among all segments of the timestamp
+ * @param readsRows see {@link dev.lockstep.change.ChangeKind#readsRows}
+ */
+record StatementShare(int order, int statementIndex, int tableId, boolean readsRows, RoutedChanges changes) {
+    static final Comparator<StatementShare> LOG_ORDER =
+            Comparator.comparingInt(StatementShare::order).thenComparingInt(StatementShare::statementIndex);
+
+    /** Writes what precedes the changes. */
+    static ByteWriter writePrefix(int order, StatementChanges statement, ByteWriter writer) {
+        ChangeShape shape = statement.getFirstShape();
+        return writer.writeVarint(order)
+                .writeVarint(statement.statementIndex())
+                .writeVarint(shape.getTableId())
+                .writeBoolean(shape.getKind().readsRows());
+    }
+
+    /** Consumes the rest of {@code reader}, whose array must stay unchanged. */
+    static List<StatementShare> readShares(ByteReader reader) {
+        List<StatementShare> shares = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            shares.add(new StatementShare(
+                    reader.readVarintAsInt(),
+                    reader.readVarintAsInt(),
+                    reader.readVarintAsInt(),
+                    reader.readBoolean(),
+                    RoutedChanges.readFrom(reader)));
+        }
+        return shares;
+    }
+}

@@ -1,0 +1,224 @@
+package dev.lockstep.dataflow.write;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.lockstep.change.ChangeKind;
+import dev.lockstep.change.ChangeList;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.table.KeyNormalizer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Evaluates statements on one table without changing it. Workers use it to vote, and gateways to answer the statements of
+ * an open transaction. Statements are added in their order; their outcomes are complete after {@link #finishStatements}.
+ *
+ * <p>The overlay holds only the rows that a change names or inserts. A statement that scans is kept as a rule, which a held
+ * row catches up with when it is next used. All other rows pass through all rules in one scan, and are not kept.
+ */
+public final class TableOverlay {
+    private static final long MAX_GARBAGE_BYTES = 4 << 20;
+    private static final int MAX_CACHED_EVALUATOR_COUNT = 256;
+    private static final long[] NO_WORDS = {};
+
+    private final TableDefinition table;
+    private final StoredRows storedRows;
+    private final boolean keepsValues;
+    private final ValuePool pool = new ValuePool();
+    private final OverlayStore store;
+    private final KeyNormalizer keyNormalizer;
+    private final int[] keyColumns;
+    private final Map<ChangeShape, ChangeEvaluator> evaluators = new HashMap<>();
+    private final List<Rule> rules = new ArrayList<>();
+    private final OverlayRow row;
+    private final long[] changeWords;
+    private int finishedRuleCount;
+    private long sweptPoolBytes;
+
+    private record Rule(
+            TransactionEvaluation transaction, int statementIndex, ChangeShape shape, ChangeEvaluator evaluator) {}
+
+    /** @param keepsValues whether any change will {@linkplain ChangeKind#readsRows read rows}; otherwise only keys are held */
+    public TableOverlay(TableDefinition table, StoredRows storedRows, boolean keepsValues) {
+        this.table = table;
+        this.storedRows = storedRows;
+        this.keepsValues = keepsValues;
+        store = new OverlayStore(table, keepsValues, pool);
+        keyNormalizer = new KeyNormalizer(table);
+        keyColumns = Ints.toArray(table.primaryKey());
+        row = new OverlayRow(table.columns().size());
+        changeWords = new long[row.width];
+    }
+
+    public long getSizeBytes() {
+        return store.getSizeBytes() + pool.getSizeBytes();
+    }
+
+    /** Evaluates consecutive statements of a transaction, whose handles are in {@code changePool}, with one lookup. */
+    public void addStatements(
+            TransactionEvaluation transaction, List<StatementChanges> statements, ValuePool changePool) {
+        if (!keepsValues && !table.hasPrimaryKey()) {
+            return;
+        }
+        int[] entries = table.hasPrimaryKey() ? openEntries(collectKeys(statements, changePool)) : null;
+        int keyCount = 0;
+        for (StatementChanges statement : statements) {
+            for (int index = statement.from(); index < statement.to(); index++) {
+                ChangeList.Group group = statement.getGroup(index);
+                ChangeEvaluator evaluator = getEvaluator(group.shape());
+                if (group.shape().getKind().isBroadcast()) {
+                    rules.add(new Rule(transaction, statement.statementIndex(), group.shape(), evaluator));
+                } else if (!transaction.exceedsGrowthLimit()) {
+                    int entry = entries == null ? store.addEntry() : entries[keyCount++];
+                    store.loadRow(entry, row);
+                    applyNewRules();
+                    loadChangeWords(group, statement.rows()[index], changePool);
+                    evaluator.applyChange(transaction, statement.statementIndex(), row, changeWords);
+                    store.storeRow(entry, row);
+                    sweepGarbage();
+                }
+            }
+        }
+    }
+
+    /** Applies the rules that were added since the last call to all rows. */
+    public void finishStatements() {
+        if (finishedRuleCount == rules.size()) {
+            return;
+        }
+        for (int entry = 0; entry < store.getEntryCount(); entry++) {
+            store.loadRow(entry, row);
+            applyNewRules();
+            store.storeRow(entry, row);
+            sweepGarbage();
+        }
+        List<Rule> scanningRules = rules.stream()
+                .takeWhile(rule -> rule.shape.getKind() != ChangeKind.TRUNCATE)
+                .toList();
+        if (scanningRules.size() > finishedRuleCount) {
+            try (RuleSelector selector = new RuleSelector(storedRows.estimateScanSize())) {
+                storedRows.scanRows(
+                        Lists.transform(scanningRules, rule -> rule.shape.getRule()),
+                        finishedRuleCount,
+                        (rows, rowPool) -> scanRows(scanningRules, selector, rows, rowPool));
+            }
+        }
+        finishedRuleCount = rules.size();
+    }
+
+    /**
+     * Applies the rules to the stored rows that the overlay does not hold, and returns false if no rule is left. Replicas
+     * order the rows of a batch differently, so a rule is dropped only between batches.
+     */
+    private boolean scanRows(List<Rule> scanningRules, RuleSelector selector, Batch rows, ValuePool rowPool) {
+        List<Rule> activeRules = scanningRules.stream()
+                .filter(rule -> !rule.transaction.exceedsGrowthLimit())
+                .toList();
+        BitSet candidates = new BitSet();
+        activeRules.forEach(rule -> selector.selectRows(rule.shape, rows, rowPool, candidates));
+        for (int index = candidates.nextSetBit(0); index >= 0; index = candidates.nextSetBit(index + 1)) {
+            row.loadStoredRow(rows, index, rowPool, pool);
+            if (store.findEntry(row) == OverlayStore.ABSENT) {
+                activeRules.forEach(this::applyRule);
+            }
+            sweepGarbage();
+        }
+        return !activeRules.isEmpty();
+    }
+
+    private void applyNewRules() {
+        while (row.appliedRuleCount < rules.size()) {
+            Rule rule = rules.get(row.appliedRuleCount++);
+            if (!rule.transaction.exceedsGrowthLimit()) {
+                applyRule(rule);
+            }
+        }
+    }
+
+    private void applyRule(Rule rule) {
+        rule.evaluator.applyChange(rule.transaction, rule.statementIndex, row, NO_WORDS);
+    }
+
+    private ChangeEvaluator getEvaluator(ChangeShape shape) {
+        if (evaluators.size() > MAX_CACHED_EVALUATOR_COUNT) {
+            evaluators.clear();
+        }
+        return evaluators.computeIfAbsent(shape, _ -> new ChangeEvaluator(shape, table, pool));
+    }
+
+    /** Returns the normalized key of each change that has one. */
+    private Batch collectKeys(List<StatementChanges> statements, ValuePool changePool) {
+        Batch keys = new Batch(keyColumns.length);
+        for (StatementChanges statement : statements) {
+            for (int index = statement.from(); index < statement.to(); index++) {
+                ChangeList.Group group = statement.getGroup(index);
+                ChangeKind kind = group.shape().getKind();
+                if (!kind.isBroadcast()) {
+                    int keyRow = keys.addRow(1);
+                    for (int column = 0; column < keyColumns.length; column++) {
+                        long word = group.words()
+                                .getWord(
+                                        kind.isInsert() ? keyColumns[column] : column,
+                                        statement.rows()[index]);
+                        keys.getColumn(column)[keyRow] = pool.importWord(word, changePool);
+                    }
+                }
+            }
+        }
+        keyNormalizer.normalizeKeys(keys.getColumns(), keys.getRowCount(), pool);
+        return keys;
+    }
+
+    /** Returns the entry of each key, after loading the stored rows of the keys that had none. */
+    private int[] openEntries(Batch keys) {
+        int[] entries = new int[keys.getRowCount()];
+        Batch newKeys = new Batch(keyColumns.length);
+        for (int index = 0; index < entries.length; index++) {
+            int nextEntry = store.getEntryCount();
+            entries[index] = store.findOrAddEntry(keys, index);
+            if (entries[index] == nextEntry) {
+                newKeys.appendRow(keys, index, 1);
+            }
+        }
+        if (!newKeys.isEmpty()) {
+            storedRows.lookUpRows(newKeys, pool, this::holdRows);
+        }
+        return entries;
+    }
+
+    private boolean holdRows(Batch rows, ValuePool rowPool) {
+        for (int index = 0; index < rows.getRowCount(); index++) {
+            row.loadStoredRow(rows, index, rowPool, pool);
+            store.storeRow(store.findEntry(row), row);
+        }
+        return true;
+    }
+
+    /** Loads the words of a change. An insert gets the normalized key, which {@link #row} holds. */
+    private void loadChangeWords(ChangeList.Group group, int groupRow, ValuePool changePool) {
+        for (int index = 0; index < group.shape().getWordCount(); index++) {
+            changeWords[index] =
+                    keepsValues ? pool.importWord(group.words().getWord(index, groupRow), changePool) : Words.NULL;
+        }
+        if (group.shape().getKind().isInsert()) {
+            for (int column : keyColumns) {
+                changeWords[column] = row.words[column];
+            }
+        }
+    }
+
+    private void sweepGarbage() {
+        if (pool.getSizeBytes() > sweptPoolBytes + MAX_GARBAGE_BYTES) {
+            pool.sweep();
+            sweptPoolBytes = pool.getSizeBytes();
+        }
+    }
+}

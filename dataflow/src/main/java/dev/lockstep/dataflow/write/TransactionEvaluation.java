@@ -1,0 +1,101 @@
+package dev.lockstep.dataflow.write;
+
+import dev.lockstep.change.RowCountOffsets;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What evaluating one conditional transaction has found so far: on one shard, on a gateway, or summed over all shards. */
+public final class TransactionEvaluation {
+    private final RowCountOffsets offsets = new RowCountOffsets();
+    private final long maxGrowthBytes;
+    private long growthBytes;
+    private @Nullable WriteFailure failure;
+    private boolean isDiscarded;
+
+    /** Scans stop evaluating the transaction once it has computed values of over {@code maxGrowthBytes}. */
+    public TransactionEvaluation(long maxGrowthBytes) {
+        this.maxGrowthBytes = maxGrowthBytes;
+    }
+
+    public RowCountOffsets getOffsets() {
+        return offsets;
+    }
+
+    /**
+     * Returns the reason for which the transaction must abort, or null.
+     *
+     * @param earlierGrowthBytes the growth of the transactions that commit before it in its timestamp
+     */
+    public @Nullable WriteFailure findFailure(long earlierGrowthBytes) {
+        if (growthBytes == 0 || earlierGrowthBytes + growthBytes <= maxGrowthBytes) {
+            return failure;
+        }
+        return new WriteFailure(
+                WriteFailure.COMMIT_INDEX,
+                0,
+                exceedsGrowthLimit() ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
+                "the values that the transaction computes exceed the workers' free memory of maxGrowthBytes=%d; change fewer rows, delete data or add workers"
+                        .formatted(maxGrowthBytes));
+    }
+
+    long getGrowthBytes() {
+        return growthBytes;
+    }
+
+    void addGrowth(long sizeBytes) {
+        growthBytes += sizeBytes;
+    }
+
+    boolean exceedsGrowthLimit() {
+        return growthBytes > maxGrowthBytes;
+    }
+
+    boolean hasFailed() {
+        return failure != null || exceedsGrowthLimit();
+    }
+
+    /** Keeps the failure with the lowest statement index and row hash. {@code errorFactory} runs only for that. */
+    void recordFailure(int statementIndex, long rowHash, Supplier<LockstepException> errorFactory) {
+        if (failure == null
+                || statementIndex < failure.statementIndex()
+                || (statementIndex == failure.statementIndex() && rowHash < failure.rowHash())) {
+            LockstepException error = errorFactory.get();
+            failure = new WriteFailure(statementIndex, rowHash, error.getCode(), error.getMessage());
+        }
+    }
+
+    /** Hides the transaction's changes from the later ones. It must precede their evaluation. */
+    void discardChanges() {
+        isDiscarded = true;
+    }
+
+    boolean isDiscarded() {
+        return isDiscarded;
+    }
+
+    /** Returns whether every change has found its row and nothing else is to report, which needs no vote. */
+    boolean isEmpty() {
+        return failure == null
+                && growthBytes == 0
+                && offsets.offsetsByStatement().isEmpty();
+    }
+
+    void writeVote(ByteWriter writer) {
+        offsets.writeTo(writer);
+        writer.writeVarint(growthBytes).writeNullable(failure, WriteFailure::writeTo);
+    }
+
+    /** Adds the findings that another shard has written with {@link #writeVote}. */
+    void addVote(ByteReader reader) {
+        offsets.addOffsets(RowCountOffsets.readFrom(reader));
+        growthBytes += reader.readVarint();
+        WriteFailure other = reader.readNullable(WriteFailure::readFrom);
+        if (other != null) {
+            recordFailure(other.statementIndex(), other.rowHash(), other::toException);
+        }
+    }
+}
