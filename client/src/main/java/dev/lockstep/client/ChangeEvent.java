@@ -13,7 +13,8 @@ public final class ChangeEvent {
     private final List<List<Column>> schemas;
     private final Message.FeedPage page;
 
-    ChangeEvent(List<String> viewNames, List<List<Column>> schemas, Message.FeedPage page) {
+    /** Wraps a complete page of the protocol. Applications receive events and need not create them. */
+    public ChangeEvent(List<String> viewNames, List<List<Column>> schemas, Message.FeedPage page) {
         this.viewNames = viewNames;
         this.schemas = schemas;
         this.page = page;

@@ -3,34 +3,31 @@ package dev.lockstep.client;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
-import dev.lockstep.core.Column;
+import dev.lockstep.client.session.FeedProtocol;
 import dev.lockstep.core.LockstepException;
 import io.netty.channel.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running feed, which fails over between gateways and resumes from its cursor by itself. Thread-safe. */
 public final class Subscription implements AutoCloseable {
-    private final SubscriptionRequest request;
+    private final FeedProtocol protocol;
     private final SubscriptionListener listener;
     private final LongConsumer timestampObserver;
     private final EventLoop eventLoop;
     private final Connection connection;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private volatile @Nullable Long cursor;
 
     private Subscription(
             Connector connector,
             SubscriptionRequest request,
             SubscriptionListener listener,
             LongConsumer timestampObserver) {
-        this.request = request;
+        this.protocol = new FeedProtocol(request, this::deliverEvent);
         this.listener = listener;
         this.timestampObserver = timestampObserver;
-        this.cursor = request.afterTimestamp();
+
         this.eventLoop = connector.selectEventLoop();
         this.connection = new Connection(connector, eventLoop, new FeedHandler());
     }
@@ -50,7 +47,7 @@ public final class Subscription implements AutoCloseable {
      * view has been in error ever since the snapshot; a failover then delivers a new snapshot.
      */
     public @Nullable Long getCursor() {
-        return cursor;
+        return protocol.getCursor();
     }
 
     /**
@@ -80,56 +77,28 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
+    private boolean deliverEvent(ChangeEvent event) {
+        connection.recordProgress();
+        timestampObserver.accept(event.getTimestamp());
+        try {
+            listener.handleEvent(event);
+            return true;
+        } catch (RuntimeException | Error failure) {
+            connection.close();
+            completion.completeExceptionally(failure);
+            return false;
+        }
+    }
+
     private final class FeedHandler implements Connection.Handler {
-        private List<List<Column>> schemas = List.of();
-        /** False while the cursor is the one that the application supplied. */
-        private boolean isCursorResumable;
-
-        /** The pages of an incomplete timestamp, which a failover discards. */
-        private final List<Message.EncodedRows> pendingParts = new ArrayList<>();
-
         @Override
         public void handleOpen() {
-            pendingParts.clear();
-            List<Message.ViewFilter> views = request.viewNames().stream()
-                    .map(name -> new Message.ViewFilter(name, request.filters().get(name)))
-                    .toList();
-            connection.send(
-                    new Message.Subscribe(views, cursor, request.minInterval().toMillis(), isCursorResumable));
+            connection.send(protocol.handleOpen());
         }
 
         @Override
         public void handleMessage(Message message) {
-            switch (message) {
-                case Message.FeedPage page when page.isComplete() -> deliverEvent(mergePendingParts(page));
-                case Message.FeedPage page -> pendingParts.addAll(page.parts());
-                case Message.FeedStart start -> schemas = start.schemas();
-                default -> throw Connection.createUnexpectedMessageError(message);
-            }
-        }
-
-        private Message.FeedPage mergePendingParts(Message.FeedPage page) {
-            if (pendingParts.isEmpty()) {
-                return page;
-            }
-            pendingParts.addAll(page.parts());
-            List<Message.EncodedRows> parts = List.copyOf(pendingParts);
-            pendingParts.clear();
-            return new Message.FeedPage(
-                    page.timestamp(), page.isSnapshot(), true, page.isResumable(), parts, page.errors());
-        }
-
-        private void deliverEvent(Message.FeedPage page) {
-            connection.recordProgress();
-            timestampObserver.accept(page.timestamp());
-            try {
-                listener.handleEvent(new ChangeEvent(request.viewNames(), schemas, page));
-                cursor = page.isResumable() ? page.timestamp() : null;
-                isCursorResumable = page.isResumable();
-            } catch (RuntimeException | Error failure) {
-                connection.close();
-                completion.completeExceptionally(failure);
-            }
+            protocol.handleMessage(message);
         }
 
         @Override
@@ -142,7 +111,7 @@ public final class Subscription implements AutoCloseable {
             if (cause.getCode().isRetryable()) {
                 listener.handleReconnect(cause);
             } else {
-                completion.completeExceptionally(cause);
+                completion.completeExceptionally(protocol.describeEnd(cause));
             }
         }
     }

@@ -8,7 +8,6 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
-import dev.lockstep.transport.rpc.RpcType.Empty;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderChannel {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-    private static final long MAX_PROBE_INTERVAL_MILLIS = 1_000;
+    static final long MAX_PROBE_INTERVAL_MILLIS = 1_000;
 
     /**
      * The timing of one kind of request.
@@ -82,13 +81,15 @@ final class LeaderChannel {
     private final Messenger messenger;
     private final Environment environment;
     private final Set<PendingCall<?, ?>> pendingCalls = new LinkedHashSet<>();
+    private final Supplier<SequencerProtocol.LeaderProbe> probeFactory;
     private List<Address> members;
     private @Nullable Address leader;
     private int leaderTerm;
     private long lastProbeMillis = Long.MIN_VALUE;
     private boolean isPollScheduled;
 
-    LeaderChannel(Messenger messenger, List<Address> seeds) {
+    LeaderChannel(Messenger messenger, List<Address> seeds, Supplier<SequencerProtocol.LeaderProbe> probeFactory) {
+        this.probeFactory = probeFactory;
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.members = seeds;
@@ -151,9 +152,15 @@ final class LeaderChannel {
         lastProbeMillis = getNowMillis();
         for (Address member : members) {
             environment.whenComplete(
-                    messenger.call(member, SequencerProtocol.FIND_LEADER, new Empty(), PROBE_TIMEOUT),
+                    messenger.call(member, SequencerProtocol.FIND_LEADER, probeFactory.get(), PROBE_TIMEOUT),
                     status -> handleStatus(member, status),
-                    _ -> {});
+                    this::handleProbeFailure);
+        }
+    }
+
+    private void handleProbeFailure(Throwable failure) {
+        if (failure instanceof LockstepException refusal && refusal.getCode() == ErrorCode.HISTORY_MISMATCH) {
+            environment.halt(refusal);
         }
     }
 

@@ -35,6 +35,7 @@ public final class LogService {
         this.client = new SequencerClient(messenger, sequencers, descriptor);
         this.node = new LogNode(messenger, client.getLogClient());
         client.setAttributes(this::getAttributes);
+        client.setBlobUptimeSource(node::findNewestBlobUptimeMillis);
         fetchFence();
     }
 

@@ -52,6 +52,9 @@ public final class SequencerClient {
     private Duration heartbeatInterval = Duration.ZERO;
     private Progress progress = Progress.INITIAL;
     private Duration batchInterval = Duration.ZERO;
+    private Supplier<@Nullable Long> blobUptimeSource = () -> null;
+    private long seenTimestamp;
+    private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
     /** Joins the cluster as {@code descriptor}. {@code seeds} holds the address of at least one live sequencer. */
     public SequencerClient(Messenger messenger, List<Address> seeds, NodeDescriptor descriptor) {
@@ -63,12 +66,9 @@ public final class SequencerClient {
     public SequencerClient(Messenger messenger, List<Address> seeds) {
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
-        this.channel = new LeaderChannel(messenger, seeds);
+        this.channel = new LeaderChannel(messenger, seeds, this::createProbe);
         this.session = new SubmissionSession(environment, channel);
-        this.strictReads = new StrictReads(
-                environment,
-                () -> readFromLeader(SequencerProtocol.GET_STRICT_TIMESTAMP, new Empty()),
-                this::getBatchInterval);
+        this.strictReads = new StrictReads(environment, this::readStrictTimestamp, this::getBatchInterval);
         this.logClient = new LogClient(messenger);
         this.incarnation = environment.getRandom().nextLong();
         messenger.register(SequencerProtocol.RECORD, this::handleRecord);
@@ -82,6 +82,16 @@ public final class SequencerClient {
     /** Returns the addresses of the sequencers, as far as they are known. */
     public List<Address> getSequencers() {
         return channel.getMembers();
+    }
+
+    /** Returns the cluster's history as of the last strict read or heartbeat. Thread-safe. */
+    public ClusterHistory getHistory() {
+        return history;
+    }
+
+    /** Sets the source of {@link SequencerProtocol.LeaderProbe#blobUptimeMillis}. */
+    public void setBlobUptimeSource(Supplier<@Nullable Long> source) {
+        blobUptimeSource = source;
     }
 
     /** Sets the source of the values that each heartbeat publishes as {@link NodeStatus#attributes}. */
@@ -273,6 +283,29 @@ public final class SequencerClient {
         });
     }
 
+    private CompletableFuture<StrictTimestamp> readStrictTimestamp() {
+        return readFromLeader(
+                        SequencerProtocol.GET_STRICT_TIMESTAMP, new SequencerProtocol.HistoryVersion(history.version()))
+                .thenApply(response -> {
+                    applyLogEnd(response.logEnd());
+                    return response.strict();
+                });
+    }
+
+    private void applyLogEnd(SequencerProtocol.LogEnd end) {
+        seenTimestamp = Math.max(seenTimestamp, end.timestamp());
+        logClient.updateUptime(end.uptimeMillis());
+        if (end.history() != null && end.history().version() > history.version()) {
+            history = end.history();
+        }
+    }
+
+    private SequencerProtocol.LeaderProbe createProbe() {
+        long timestamp = Math.max(seenTimestamp, progress.completedTimestamp());
+        return new SequencerProtocol.LeaderProbe(
+                new HistoryPosition(history.getEpochId(), timestamp), blobUptimeSource.get());
+    }
+
     private void renewLease() {
         messenger.multicast(channel.getMembers(), SequencerProtocol.FOLLOW_RECORDS, progress);
     }
@@ -284,7 +317,11 @@ public final class SequencerClient {
 
     private void sendHeartbeat(NodeDescriptor descriptor) {
         Supplier<Heartbeat> heartbeat = () -> new Heartbeat(
-                descriptor, incarnation, logClient.getPlacement().getView().version(), attributes.get());
+                descriptor,
+                incarnation,
+                logClient.getPlacement().getView().version(),
+                history.version(),
+                attributes.get());
         environment.whenComplete(
                 channel.call(SequencerProtocol.HEARTBEAT, heartbeat, Policy.BACKGROUND),
                 response -> {
@@ -298,7 +335,7 @@ public final class SequencerClient {
         channel.setMembers(response.members());
         heartbeatInterval = Duration.ofMillis(response.intervalMillis());
         batchInterval = Duration.ofMillis(response.batchMillis());
-        logClient.updateUptime(response.uptimeMillis());
+        applyLogEnd(response.logEnd());
         if (response.logView() != null) {
             logClient.updateView(response.logView());
         }

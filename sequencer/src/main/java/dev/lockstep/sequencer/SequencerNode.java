@@ -49,6 +49,7 @@ public final class SequencerNode {
     private final SequencerState state = new SequencerState();
     private final RecordFollowers followers;
     private final SequencerClient client;
+    private final HistoryGuard guard;
     private @Nullable RaftReplica replica;
     private @Nullable Leadership leadership;
     private byte[] initialControl = new byte[0];
@@ -60,6 +61,7 @@ public final class SequencerNode {
         this.configuration = configuration;
         this.followers = new RecordFollowers(messenger);
         this.client = new SequencerClient(messenger, configuration.members(), descriptor);
+        this.guard = new HistoryGuard(environment, state, client, this::getLeadership);
         client.setAttributes(() -> Map.of(CAUGHT_UP_ATTRIBUTE, String.valueOf(isCaughtUp())));
         registerMemberHandlers();
         registerWriteHandlers();
@@ -74,6 +76,11 @@ public final class SequencerNode {
     /** Returns this process's own client. */
     public SequencerClient getClient() {
         return client;
+    }
+
+    /** Lets sequencers whose log ends at {@code timestamp} start although other nodes have seen later timestamps. */
+    public void setDiscardAfterTimestamp(long timestamp) {
+        guard.setDiscardAfterTimestamp(timestamp);
     }
 
     public boolean isLeader() {
@@ -152,7 +159,7 @@ public final class SequencerNode {
             leadership.endTerm();
             leadership = null;
         }
-        if (leadership == null && term != 0) {
+        if (leadership == null && term != 0 && guard.tryOpen(requireNonNull(replica))) {
             LOGGER.info("This sequencer leads term={} from timestamp={}", term, state.getLatestTimestamp());
             leadership = new Leadership(messenger, configuration, requireNonNull(replica), state, followers);
             leadership.getIssuer().setInitialControl(initialControl);
@@ -161,20 +168,25 @@ public final class SequencerNode {
     }
 
     private void registerMemberHandlers() {
-        messenger.register(SequencerProtocol.FIND_LEADER, (_, _) -> {
+        messenger.register(SequencerProtocol.FIND_LEADER, (source, probe) -> {
+            guard.recordProbe(source, probe);
             Leadership leader = getLeadership();
             List<Address> members = replica == null ? List.of() : replica.getMembers();
-            return completedFuture(new LeaderStatus(leader != null, leader == null ? 0 : leader.getTerm(), members));
+            return leader == null
+                    ? completedFuture(new LeaderStatus(false, 0, members))
+                    : ignoreLeaderChange(guard.verifyNode(leader, source, probe))
+                            .thenApply(_ -> new LeaderStatus(true, leader.getTerm(), members));
         });
         messenger.register(SequencerProtocol.PROGRESS, (_, progress) -> handleProgress(progress));
         messenger.register(SequencerProtocol.FOLLOW_RECORDS, (source, progress) -> {
+            guard.recordTimestamp(source, progress.completedTimestamp());
             followers.renewLease(source);
             handleProgress(progress);
         });
         messenger.register(
                 SequencerProtocol.HEARTBEAT,
                 (source, heartbeat) ->
-                        callLeader(leader -> completedFuture(leader.handleHeartbeat(source, heartbeat))));
+                        callLeader(source, leader -> completedFuture(leader.handleHeartbeat(source, heartbeat))));
     }
 
     private void registerWriteHandlers() {
@@ -209,9 +221,11 @@ public final class SequencerNode {
     private void registerReadHandlers() {
         serve(
                 SequencerProtocol.GET_STRICT_TIMESTAMP,
-                (leader, _) -> leader.readLinearizably(() -> new StrictTimestamp(
-                        state.getLatestTimestamp(),
-                        state.getCatalogs().getNewest().version())));
+                (leader, known) -> leader.readLinearizably(() -> new SequencerProtocol.StrictResponse(
+                        new StrictTimestamp(
+                                state.getLatestTimestamp(),
+                                state.getCatalogs().getNewest().version()),
+                        leader.describeLogEnd(known.version()))));
         serve(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->
@@ -248,18 +262,21 @@ public final class SequencerNode {
     }
 
     private <Q, R> void serve(RpcType<Q, R> type, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
-        messenger.register(type, (_, request) -> callLeader(leader -> handler.apply(leader, request)));
+        messenger.register(type, (source, request) -> callLeader(source, leader -> handler.apply(leader, request)));
     }
 
-    /** Gives no answer unless this member leads until the end of the request; the client then looks for the leader. */
-    private <R> CompletableFuture<R> callLeader(Function<Leadership, CompletableFuture<R>> handler) {
+    /** Answers a verified node if this member leads until the end of the request. Otherwise the node looks for the leader. */
+    private <R> CompletableFuture<R> callLeader(Address source, Function<Leadership, CompletableFuture<R>> handler) {
         Leadership leader = getLeadership();
-        if (leader == null) {
+        if (leader == null || !guard.isVerified(source)) {
             return new CompletableFuture<>();
         }
-        return handler.apply(leader)
-                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof RaftException
-                        ? new CompletableFuture<>()
-                        : failedFuture(failure));
+        return ignoreLeaderChange(handler.apply(leader));
+    }
+
+    private static <R> CompletableFuture<R> ignoreLeaderChange(CompletableFuture<R> response) {
+        return response.exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof RaftException
+                ? new CompletableFuture<>()
+                : failedFuture(failure));
     }
 }

@@ -38,10 +38,9 @@ public final class Node {
                 environment
                         .callOnEventLoop(() -> {
                             Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
-                            return new WorkerCoordinator(
-                                    messenger,
-                                    new SequencerNode(messenger, role.sequencer(), descriptor),
-                                    role.coordinator());
+                            SequencerNode sequencer = new SequencerNode(messenger, role.sequencer(), descriptor);
+                            sequencer.setDiscardAfterTimestamp(role.discardAfterTimestamp());
+                            return new WorkerCoordinator(messenger, sequencer, role.coordinator());
                         })
                         .join();
             case RoleSettings.Log _ ->

@@ -7,7 +7,9 @@ import java.util.List;
 
 /** A node's role and the settings that only that role has. */
 public sealed interface RoleSettings {
-    record Sequencer(SequencerConfiguration sequencer, CoordinatorConfiguration coordinator) implements RoleSettings {}
+    /** @param discardAfterTimestamp the end of the log at which newer state on other nodes may be discarded, or 0 */
+    record Sequencer(SequencerConfiguration sequencer, CoordinatorConfiguration coordinator, long discardAfterTimestamp)
+            implements RoleSettings {}
 
     record Log() implements RoleSettings {}
 

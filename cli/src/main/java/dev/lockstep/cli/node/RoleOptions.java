@@ -66,6 +66,13 @@ final class RoleOptions {
     @Option(names = "--replace", paramLabel = "HOST:PORT", description = "Sequencer: take over from this dead member.")
     private @Nullable Address replacedMember;
 
+    @Option(
+            names = "--discard-after",
+            paramLabel = "TIMESTAMP",
+            showDefaultValue = Visibility.NEVER,
+            description = "Sequencer: start from a log that ends at TIMESTAMP, although later transactions existed.")
+    private long discardAfterTimestamp;
+
     @Option(names = "--sql-port", paramLabel = "PORT", description = "Gateway: the PostgreSQL protocol.")
     private int sqlPort = 7432;
 
@@ -124,7 +131,8 @@ final class RoleOptions {
                 .withInitialWorkerCount(initialWorkerCount);
         return new RoleSettings.Sequencer(
                 timestampInterval == null ? sequencer : sequencer.withTimestampInterval(timestampInterval),
-                checkpointInterval == null ? coordinator : coordinator.withCheckpointInterval(checkpointInterval));
+                checkpointInterval == null ? coordinator : coordinator.withCheckpointInterval(checkpointInterval),
+                discardAfterTimestamp);
     }
 
     private int getThreadCount() {

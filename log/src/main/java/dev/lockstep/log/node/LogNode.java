@@ -56,6 +56,7 @@ public final class LogNode {
     private List<BlobId> newBlobs = new ArrayList<>();
     private List<BlobId> settlingBlobs = List.of();
     private @Nullable Repairer repairer;
+    private long newestBlobUptimeMillis;
 
     /** Starts the node. {@code client} supplies the membership view. */
     public LogNode(Messenger messenger, LogClient client) {
@@ -63,7 +64,7 @@ public final class LogNode {
         this.environment = messenger.getEnvironment();
         this.client = client;
         this.store = new BlobStore(environment, damagedBlobs::add);
-        this.loaded = store.loadSegments();
+        this.loaded = store.loadSegments().thenRun(() -> store.getBlobs().forEach(this::recordBlobUptime));
         for (Lane lane : Lane.values()) {
             ReadThrottle throttle = new ReadThrottle(environment, lane);
             serve(LogProtocol.getWriteType(lane), (_, request) -> writeBlob(request));
@@ -87,6 +88,11 @@ public final class LogNode {
     /** Returns whether a copy of {@code blob} is durable here, as far as the node knows. */
     public boolean containsBlob(BlobId blob) {
         return store.containsBlob(blob);
+    }
+
+    /** Returns the creation uptime of the newest blob that the node has stored, or null while it loads its files. */
+    public @Nullable Long findNewestBlobUptimeMillis() {
+        return loaded.isDone() ? newestBlobUptimeMillis : null;
     }
 
     public int getBlobCount() {
@@ -122,6 +128,7 @@ public final class LogNode {
         }
         return store.writeBlob(request.blob(), request.kind(), request.data()).thenApply(_ -> {
             newBlobs.add(request.blob());
+            recordBlobUptime(request.blob());
             return new Empty();
         });
     }
@@ -138,6 +145,10 @@ public final class LogNode {
         return new InventoryResponse(
                 client.getPlacement().getView().version(),
                 request.blobs().stream().filter(store::isMissing).collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
+
+    private void recordBlobUptime(BlobId blob) {
+        newestBlobUptimeMillis = Math.max(newestBlobUptimeMillis, blob.createdUptimeMillis());
     }
 
     private boolean isDraining() {

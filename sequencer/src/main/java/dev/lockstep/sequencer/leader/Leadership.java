@@ -6,11 +6,13 @@ import com.google.common.collect.Sets;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogMember;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.CommandResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
@@ -95,10 +97,18 @@ public final class Leadership {
         LogView view = state.getLogView();
         return new HeartbeatResponse(
                 heartbeat.logViewVersion() < view.version() ? view : null,
-                state.getUptimeMillis(),
+                describeLogEnd(heartbeat.historyVersion()),
                 directory.getIntervalMillis(),
                 state.getBatchMillis(gatewayCount),
                 replica.getMembers());
+    }
+
+    public SequencerProtocol.LogEnd describeLogEnd(long knownHistoryVersion) {
+        ClusterHistory history = state.getHistory();
+        return new SequencerProtocol.LogEnd(
+                state.getLatestTimestamp(),
+                state.getUptimeMillis(),
+                knownHistoryVersion < history.version() ? history : null);
     }
 
     public List<NodeStatus> getNodes() {

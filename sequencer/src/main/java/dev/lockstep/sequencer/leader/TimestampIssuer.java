@@ -133,6 +133,11 @@ public final class TimestampIssuer {
         boolean hasWork =
                 hasCatalogChange || nextControl.length > 0 || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
+        if (wallMillis == 0 && state.getHistory().isCatchingUp()) {
+            // Without a majority's clocks, the end of the interval to skip is unknown.
+            setTimer(nowMillis + configuration.timestampInterval().toMillis());
+            return;
+        }
         long dueMillis = pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
         long wakeMillis = Longs.min(
                 dueMillis,
@@ -161,8 +166,10 @@ public final class TimestampIssuer {
 
     private void issueTimestamp(long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
         long previousTimestamp = state.getLatestTimestamp();
+        long pacedTimestamp =
+                Pacer.chooseTimestamp(previousTimestamp, wallMillis, getNowMillis() - pacer.getLastIssueMillis());
         CommitTimestamp command = new CommitTimestamp(
-                Pacer.chooseTimestamp(previousTimestamp, wallMillis, getNowMillis() - pacer.getLastIssueMillis()),
+                state.getHistory().chooseTimestamp(previousTimestamp, pacedTimestamp, wallMillis),
                 selected,
                 change,
                 isCheckpointRequested,

@@ -4,8 +4,10 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.CatalogUpdate;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.HistoryPosition;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
@@ -29,21 +31,38 @@ import org.jspecify.annotations.Nullable;
  * members stay silent, and every request is idempotent.
  */
 public final class SequencerProtocol {
+    /**
+     * Looks for the leader, which answers no other request of a node before it has checked this one.
+     *
+     * @param blobUptimeMillis the creation uptime of a log node's newest blob, once its files are loaded
+     */
+    public record LeaderProbe(
+            HistoryPosition position, @Nullable Long blobUptimeMillis) {}
+
+    /** The version of the cluster's history that the sender knows. */
+    public record HistoryVersion(long version) {}
+
+    /** The end of the leader's log, with the history only if the requester's is outdated. */
+    public record LogEnd(
+            long timestamp, long uptimeMillis, @Nullable ClusterHistory history) {}
+
+    public record StrictResponse(StrictTimestamp strict, LogEnd logEnd) {}
+
     /** Whether the answering member leads in {@code term}, and the current addresses of the group. */
     public record LeaderStatus(boolean isLeader, int term, List<Address> members) {}
 
     /** Announces a node, which knows version {@code logViewVersion} of the log membership. */
     public record Heartbeat(
-            NodeDescriptor descriptor, long incarnation, long logViewVersion, Map<String, String> attributes) {}
+            NodeDescriptor descriptor,
+            long incarnation,
+            long logViewVersion,
+            long historyVersion,
+            Map<String, String> attributes) {}
 
     /** Carries the log view only if the node's is outdated. The next heartbeat is due in {@code intervalMillis}.
      * Requests may be collected for {@code batchMillis}. */
     public record HeartbeatResponse(
-            @Nullable LogView logView,
-            long uptimeMillis,
-            long intervalMillis,
-            long batchMillis,
-            List<Address> members) {}
+            @Nullable LogView logView, LogEnd logEnd, long intervalMillis, long batchMillis, List<Address> members) {}
 
     /** One outcome for each entry of a submission. */
     public record SubmissionResponse(List<EntryOutcome> outcomes) {}
@@ -96,8 +115,8 @@ public final class SequencerProtocol {
         }
     }
 
-    public static final RpcType<Empty, LeaderStatus> FIND_LEADER =
-            RpcType.of(200, Lane.LIVE, Empty.class, LeaderStatus.class);
+    public static final RpcType<LeaderProbe, LeaderStatus> FIND_LEADER =
+            RpcType.of(200, Lane.LIVE, LeaderProbe.class, LeaderStatus.class);
     public static final RpcType<Heartbeat, HeartbeatResponse> HEARTBEAT =
             RpcType.of(201, Lane.LIVE, Heartbeat.class, HeartbeatResponse.class);
     public static final RpcType<Submission, SubmissionResponse> SUBMIT =
@@ -111,8 +130,8 @@ public final class SequencerProtocol {
     public static final RpcType<InputPause, Empty> PAUSE_INPUT =
             RpcType.of(241, Lane.LIVE, InputPause.class, Empty.class);
     public static final MessageType<InputPause> RESUME_INPUT = MessageType.of(242, Lane.LIVE, InputPause.class);
-    public static final RpcType<Empty, StrictTimestamp> GET_STRICT_TIMESTAMP =
-            RpcType.of(205, Lane.LIVE, Empty.class, StrictTimestamp.class);
+    public static final RpcType<HistoryVersion, StrictResponse> GET_STRICT_TIMESTAMP =
+            RpcType.of(205, Lane.LIVE, HistoryVersion.class, StrictResponse.class);
     public static final RpcType<ProducerRequest, ProducerHistory> GET_PRODUCER =
             RpcType.of(206, Lane.LIVE, ProducerRequest.class, ProducerHistory.class);
     public static final RpcType<FetchRequest, FetchResponse> FETCH_RECORDS =

@@ -47,4 +47,8 @@ public sealed interface Command {
     /** Deletes the producers whose ids start with {@code prefix}, if there are any, and refuses such ids from then on. */
     @Tag(21)
     record RetireProducers(String prefix) implements Command {}
+
+    /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
+    @Tag(22)
+    record BeginEpoch(long epochId, long minUptimeMillis) implements Command {}
 }

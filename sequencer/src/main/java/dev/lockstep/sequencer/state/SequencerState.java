@@ -5,6 +5,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
@@ -62,6 +63,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private long uptimeMillis;
     private long admissionFenceMillis;
     private long requiredCatalogVersion;
+    private ClusterHistory history = ClusterHistory.EMPTY;
     private LogView logView = LogView.EMPTY;
     private WorkerState workerState = new WorkerState(0, new byte[0], 0, List.of());
     private Set<BlobId> releasedBlobs = new LinkedHashSet<>();
@@ -85,6 +87,10 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     public Map<Address, KnownNode> getKnownNodes() {
         return knownNodes;
+    }
+
+    public ClusterHistory getHistory() {
+        return history;
     }
 
     public LogView getLogView() {
@@ -184,6 +190,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.FenceStream fence ->
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
+            case Command.BeginEpoch epoch -> beginEpoch(epoch);
         };
     }
 
@@ -202,6 +209,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 workerState,
                 releasedBlobs,
                 sessions.getSessions()));
+        parts.add(new SnapshotPart.History(history));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
         parts.addAll(catalogs.takeSnapshot());
         return Stream.of(
@@ -223,6 +231,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
+                case SnapshotPart.History part -> history = part.history();
             }
         }
     }
@@ -248,6 +257,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         releasedBlobs = summary.releasedBlobs();
         sessions = new SessionTable(summary.sessions());
         records = new RecordLog(summary.truncatedTimestamp());
+        history = ClusterHistory.EMPTY;
         producers = new ProducerTable();
         catalogs = new CatalogHistory();
         knownNodes.clear();
@@ -285,6 +295,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         batchInterval.recordTimestamp(
                 timestamp - latestTimestamp, !commit.submissions().isEmpty());
         firstTimestamp = firstTimestamp == 0 ? timestamp : firstTimestamp;
+        history = history.withTimestamp(timestamp, firstTimestamp);
         latestTimestamp = timestamp;
         records.truncateRecords(workerState.replayFloorTimestamp(), admissionFenceMillis);
         catalogs.truncateVersions(records.getTruncatedTimestamp());
@@ -331,6 +342,12 @@ public final class SequencerState implements ReplicatedStateMachine {
                 new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp(), liveBlobs);
         releasedBlobs.addAll(update.removedBlobs());
         releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
+        return true;
+    }
+
+    private boolean beginEpoch(Command.BeginEpoch epoch) {
+        history = history.withEpoch(epoch.epochId(), latestTimestamp);
+        uptimeMillis = Math.max(uptimeMillis, epoch.minUptimeMillis());
         return true;
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.RemovedCatalogEntry;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.WorkerState;
@@ -47,4 +48,7 @@ sealed interface SnapshotPart {
     /** The producer ids and the streams whose entries are refused. */
     @Tag(20)
     record ProducerFences(List<String> retiredPrefixes, long[] streamIds) implements SnapshotPart {}
+
+    @Tag(21)
+    record History(ClusterHistory history) implements SnapshotPart {}
 }

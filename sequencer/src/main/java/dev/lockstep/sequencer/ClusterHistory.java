@@ -1,0 +1,134 @@
+package dev.lockstep.sequencer;
+
+import dev.lockstep.core.Hashing;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The identity of a cluster, and the intervals in which it was stopped.
+ *
+ * <p>Sequencers that start together cannot tell an outage from a restore of all disks. Either way they begin an epoch and
+ * skip the time since their last timestamp, so the timestamps of a discarded history never become theirs. They cross a
+ * long interval in bounded steps, on numbers that depend on the epoch's random id and that normal operation avoids.
+ *
+ * @param version increases with each change
+ * @param clusterId a random number that restarts and restores keep
+ * @param firstTimestamp the cluster's first timestamp, or 0
+ * @param truncatedTimestamp the timestamp below which epochs are no longer listed, or 0
+ * @param isCatchingUp whether the last epoch's timestamps have yet to reach the clock
+ */
+public record ClusterHistory(
+        long version,
+        long clusterId,
+        long firstTimestamp,
+        long truncatedTimestamp,
+        List<Epoch> epochs,
+        boolean isCatchingUp) {
+    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, 0, 0, List.of(), false);
+
+    private static final int MAX_EPOCH_COUNT = 1_024;
+
+    /** The multiples of this number are reserved for the steps across a skipped interval. */
+    private static final long STEP_MODULUS = 16;
+
+    private static final long MEAN_STEP_MILLIS = 40_000;
+    private static final long STEP_JITTER_MILLIS = 20_000;
+
+    /** A start of the sequencers, which skipped the numbers between previousTimestamp and resumeTimestamp. */
+    public record Epoch(long id, long previousTimestamp, long resumeTimestamp) {
+        /** Returns the first step after timestamp, which is not below previousTimestamp. */
+        long findNextStep(long timestamp) {
+            long index = Math.max(1, (timestamp - previousTimestamp) / MEAN_STEP_MILLIS);
+            while (computeStep(index) <= timestamp) {
+                index++;
+            }
+            return computeStep(index);
+        }
+
+        private long computeStep(long index) {
+            long step = previousTimestamp
+                    + index * MEAN_STEP_MILLIS
+                    + Math.floorMod(Hashing.combine(id, index), STEP_JITTER_MILLIS);
+            return step - step % STEP_MODULUS;
+        }
+
+        boolean hasSkipped(long timestamp) {
+            return timestamp > previousTimestamp
+                    && timestamp < resumeTimestamp
+                    && findNextStep(timestamp - 1) != timestamp;
+        }
+    }
+
+    public long getEpochId() {
+        return epochs.isEmpty() ? 0 : epochs.getLast().id();
+    }
+
+    /** Returns whether timestamp is from before the cluster's creation or from an interval that it has skipped. */
+    public boolean isForeign(long timestamp) {
+        for (Epoch epoch : epochs.reversed()) {
+            if (timestamp > epoch.previousTimestamp()) {
+                return timestamp < firstTimestamp || epoch.hasSkipped(timestamp);
+            }
+        }
+        return timestamp < firstTimestamp;
+    }
+
+    /** Returns whether an observer at position has seen only this history, whose newest timestamp is latestTimestamp. */
+    public boolean containsPosition(HistoryPosition position, long latestTimestamp) {
+        long timestamp = position.timestamp();
+        boolean hasEpoch = position.epochId() == 0
+                || timestamp < truncatedTimestamp
+                || epochs.reversed().stream().anyMatch(epoch -> epoch.id() == position.epochId());
+        return hasEpoch && timestamp <= latestTimestamp && (timestamp == 0 || !isForeign(timestamp));
+    }
+
+    /** Returns the timestamp that follows latestTimestamp, where normal operation would choose proposedTimestamp. */
+    public long chooseTimestamp(long latestTimestamp, long proposedTimestamp, long wallMillis) {
+        long timestamp = proposedTimestamp;
+        if (isCatchingUp && latestTimestamp > 0) {
+            long step = epochs.getLast().findNextStep(latestTimestamp);
+            if (step < wallMillis) {
+                return step;
+            }
+            timestamp = Math.max(proposedTimestamp, wallMillis);
+        }
+        if (timestamp % STEP_MODULUS != 0) {
+            return timestamp;
+        }
+        return timestamp - 1 > latestTimestamp ? timestamp - 1 : timestamp + 1;
+    }
+
+    /** Returns the history with an epoch that discards whatever followed latestTimestamp. */
+    public ClusterHistory withEpoch(long epochId, long latestTimestamp) {
+        List<Epoch> retained = new ArrayList<>(epochs);
+        retained.add(new Epoch(epochId, latestTimestamp, latestTimestamp));
+        boolean isFull = retained.size() > MAX_EPOCH_COUNT;
+        if (isFull) {
+            retained.removeFirst();
+        }
+        return new ClusterHistory(
+                version + 1,
+                clusterId == 0 ? epochId : clusterId,
+                firstTimestamp,
+                isFull ? retained.getFirst().previousTimestamp() + 1 : truncatedTimestamp,
+                List.copyOf(retained),
+                true);
+    }
+
+    /** Returns the history after the commit of timestamp in a log that begins at logStartTimestamp. */
+    public ClusterHistory withTimestamp(long timestamp, long logStartTimestamp) {
+        if (!isCatchingUp) {
+            return this;
+        }
+        List<Epoch> updated = new ArrayList<>(epochs);
+        Epoch last = updated.removeLast();
+        updated.add(new Epoch(last.id(), last.previousTimestamp(), timestamp));
+        return new ClusterHistory(
+                version + 1,
+                clusterId,
+                logStartTimestamp,
+                truncatedTimestamp,
+                List.copyOf(updated),
+                timestamp % STEP_MODULUS == 0);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.lockstep.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.transport.simulation.SimulatedDisk;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RestoredDisksTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private final SimulatedNode clientMachine = cluster.simulation.getNodes().stream()
+            .filter(node -> node.getAddress().host().equals("client"))
+            .findFirst()
+            .orElseThrow();
+    private long copiedTimestamp;
+
+    /** Copies the disks of machines, commits more, and restarts the machines on the copies. */
+    private void restoreOldDisks(List<SimulatedNode> machines) {
+        cluster.submitEntry(cluster.createEntry("producer", 1, 1, 0));
+        copiedTimestamp = cluster.getLeader().getLatestTimestamp();
+        List<SimulatedDisk.Snapshot> copies = machines.stream()
+                .map(machine -> machine.getDisk().takeSnapshot())
+                .toList();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.submitEntry(cluster.createEntry("producer", 2, 1, 0));
+        machines.forEach(SimulatedNode::kill);
+        IntStream.range(0, machines.size())
+                .forEach(index -> machines.get(index).getDisk().rollBack(copies.get(index)));
+        machines.forEach(SimulatedNode::start);
+    }
+
+    private void assertHalts(String message) {
+        assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(10)))
+                .hasStackTraceContaining(message);
+    }
+
+    private List<SimulatedNode> getServerMachines() {
+        return Stream.concat(cluster.sequencerMachines.stream(), cluster.logMachines.stream())
+                .toList();
+    }
+
+    @Test
+    void refusesToLeadWhenALogNodeHasNewerBlobs() {
+        restoreOldDisks(cluster.sequencerMachines);
+        clientMachine.kill();
+        cluster.logMachines.forEach(SimulatedNode::kill);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.sequencers.values()).noneMatch(SequencerNode::isLeader);
+
+        cluster.logMachines.forEach(SimulatedNode::start);
+
+        assertHalts("--discard-after " + copiedTimestamp);
+    }
+
+    @Test
+    void refusesToLeadWhenARunningNodeHasSeenLaterTimestamps() {
+        restoreOldDisks(getServerMachines());
+
+        assertHalts("older than the state of nodes=[client:0]");
+    }
+
+    @Test
+    void haltsANodeOfTheDiscardedHistoryThatReturnsLaterAndIgnoresItsInput() {
+        InputEntry entry = cluster.createEntry("stale", 1, 1, 0);
+        restoreOldDisks(getServerMachines());
+        CompletableFuture<?> submission = cluster.client.submit(List.of(entry), 0);
+        clientMachine.pause();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        clientMachine.resume();
+
+        assertHalts("belongs to another cluster or a discarded history");
+        assertThat(submission).isNotDone();
+    }
+
+    @Test
+    void discardsTheLaterTransactionsWhenTheOperatorSaysSo() {
+        restoreOldDisks(cluster.sequencerMachines);
+        long lostTimestamp = cluster.records.getLast().timestamp();
+        cluster.sequencers.values().forEach(sequencer -> sequencer.setDiscardAfterTimestamp(copiedTimestamp));
+        for (SimulatedNode machine : Iterables.concat(cluster.logMachines, List.of(clientMachine))) {
+            machine.kill();
+            machine.start();
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.submitEntry(cluster.createEntry("producer", 2, 1, 0)))
+                .isInstanceOf(EntryOutcome.Accepted.class);
+        assertThat(cluster.client.getHistory().isForeign(lostTimestamp)).isTrue();
+        assertThat(cluster.client.getHistory().isForeign(copiedTimestamp)).isFalse();
+    }
+}
