@@ -16,6 +16,19 @@ public final class Handles {
         return signs >= 0;
     }
 
+    /** Returns the bytes that the handles of all rows refer to, counted once for each occurrence. */
+    public static long sumByteCounts(Batch rows, ValuePool pool) {
+        long sizeBytes = 0;
+        for (long[] words : rows.getColumns()) {
+            for (int row = areInline(words, 0, rows.getRowCount()) ? rows.getRowCount() : 0;
+                    row < rows.getRowCount();
+                    row++) {
+                sizeBytes += Words.isHandle(words[row]) ? pool.getByteCount(words[row]) : 0;
+            }
+        }
+        return sizeBytes;
+    }
+
     /** Returns the end of the shortest run of rows from {@code from} on whose handles have at least {@code sizeBytes}, or {@code to}. */
     public static int findSizeLimit(long[][] columns, int from, int to, long sizeBytes, ValuePool pool) {
         int end = from;

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * values share arrays, and a freed one's block is reused for the same length in words, so they produce no garbage. Any other
  * block is an array of its own.
  */
-final class HeapPoolMemory implements PoolMemory {
+public final class HeapPoolMemory implements PoolMemory {
     private static final int MAX_SHARED_LENGTH = 128;
     private static final int MAX_SHARED_ARRAY_BYTES = 64 << 10;
     private static final long NO_BLOCK = 0;

@@ -2,7 +2,9 @@ package dev.lockstep.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WordArray;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.memory.Allocator;
@@ -39,6 +41,7 @@ public final class StateStore implements AutoCloseable {
     private final Allocator allocator;
     private final Cleaner.Cleanable cleanable;
     private final boolean ownsPool;
+    private final PoolMemory poolMemory;
     private final BlockHeap undoHeap;
     private final BlockHeap chunkHeap;
     private final BlockHeap bufferHeap;
@@ -82,13 +85,19 @@ public final class StateStore implements AutoCloseable {
     public StateStore(@Nullable ValuePool sharedPool, MemoryBudget budget) {
         this.allocator = new Allocator(budget);
         this.ownsPool = sharedPool == null;
-        this.pool = sharedPool == null ? new ValuePool(new NativePoolMemory(allocator)) : sharedPool;
+        this.poolMemory = new NativePoolMemory(allocator);
+        this.pool = sharedPool == null ? new ValuePool(poolMemory) : sharedPool;
         this.undoHeap = new BlockHeap(allocator, MemoryUse.UNDO_LOGS, Residency.WARM);
         this.chunkHeap = new BlockHeap(allocator, MemoryUse.CHUNKS, Residency.COLD);
         this.bufferHeap = new BlockHeap(allocator, MemoryUse.BUFFERS, Residency.COLD);
         // Every table refers to the pool and the probe buffers, so they are reachable for as long as any of the memory
         // is.
         this.cleanable = CLEANER.register(ownsPool ? pool : probeBuffers, allocator::close);
+    }
+
+    /** Returns an empty array under the budget, for derived state that no checkpoint holds. */
+    public WordArray createWordArray() {
+        return new WordArray(poolMemory);
     }
 
     /** Returns the memory for bytes that are written once and read soon, and may be too many for the Java heap. */
@@ -301,7 +310,7 @@ public final class StateStore implements AutoCloseable {
         return chunkHeap;
     }
 
-    Allocator getAllocator() {
+    public Allocator getAllocator() {
         return allocator;
     }
 

@@ -6,6 +6,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.state.RowTable;
 import java.util.HashMap;
@@ -21,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class RangeIndexedSide implements StoredSide {
     private static final int MIN_INDEXED_ROWS = 16;
 
+    /** The heap of one row in a sorted set. */
+    static final long SORTED_ENTRY_BYTES = 64;
+
     private final Arrangement rows;
     private final RowTable table;
     private final Scratch scratch;
+    private final HeapLedger.Charge charge;
     private final int[] keyColumns;
     private final ColumnEvaluator storedIntervals;
     private final ColumnEvaluator probeIntervals;
@@ -38,6 +43,7 @@ final class RangeIndexedSide implements StoredSide {
         this.rows = rows;
         this.table = rows.getTable();
         this.scratch = scratch;
+        this.charge = scratch.getHeap().openCharge(indexes::clear);
         this.keyColumns = keyColumns;
         this.storedIntervals = storedIntervals;
         this.probeIntervals = probeIntervals;
@@ -61,6 +67,7 @@ final class RangeIndexedSide implements StoredSide {
             if (index == null || oldRows[row] == newRows[row]) {
                 continue;
             }
+            charge.addBytes(oldRows[row] == RowTable.ABSENT ? SORTED_ENTRY_BYTES : -SORTED_ENTRY_BYTES);
             if (oldRows[row] == RowTable.ABSENT) {
                 index.addRow(intervals[0][row], intervals[1][row], newRows[row]);
             } else if (table.findGroup(key) == RowTable.ABSENT) {
@@ -82,11 +89,13 @@ final class RangeIndexedSide implements StoredSide {
             int probe = index;
             int firstRow = firstRows[probe];
             IntConsumer visitor = row -> pairs.addPairs(row, probe, probe + 1);
-            if (firstRow != RowTable.ABSENT
-                    && table.getGroupSize(firstRow) >= MIN_INDEXED_ROWS
-                    && Words.isInline(Math.min(intervals[0][probe], intervals[1][probe]))) {
-                indexes.computeIfAbsent(Longs.asList(keys.copyRow(probe)), _ -> buildIndex(firstRow))
-                        .forEachCandidate(intervals[0][probe], intervals[1][probe], visitor);
+            IntervalIndex groupIndex = firstRow != RowTable.ABSENT
+                            && table.getGroupSize(firstRow) >= MIN_INDEXED_ROWS
+                            && Words.isInline(Math.min(intervals[0][probe], intervals[1][probe]))
+                    ? indexes.computeIfAbsent(Longs.asList(keys.copyRow(probe)), _ -> tryBuildIndex(firstRow))
+                    : null;
+            if (groupIndex != null) {
+                groupIndex.forEachCandidate(intervals[0][probe], intervals[1][probe], visitor);
             } else {
                 rows.forEachInGroup(firstRow, visitor);
             }
@@ -94,7 +103,13 @@ final class RangeIndexedSide implements StoredSide {
         pairs.flush();
     }
 
-    private IntervalIndex buildIndex(int firstRow) {
+    /** Returns null if the heap has no room for the index. */
+    private @Nullable IntervalIndex tryBuildIndex(int firstRow) {
+        long sizeBytes = table.getGroupSize(firstRow) * SORTED_ENTRY_BYTES;
+        if (!charge.hasCacheRoom(sizeBytes)) {
+            return null;
+        }
+        charge.addBytes(sizeBytes);
         IntervalIndex index = new IntervalIndex();
         PairConsumer indexer = (chunk, rowIds, _) -> {
             long[][] intervals = storedIntervals.evaluate(chunk);

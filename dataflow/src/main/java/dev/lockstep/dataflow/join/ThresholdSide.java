@@ -7,6 +7,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.expression.Expression;
@@ -42,6 +43,7 @@ final class ThresholdSide implements StoredSide {
 
     private final Arrangement rows;
     private final Scratch scratch;
+    private final HeapLedger.Charge charge;
     private final ValuePool pool;
     private final int[] leftKeys;
     private final ColumnEvaluator values;
@@ -59,8 +61,18 @@ final class ThresholdSide implements StoredSide {
         WordComparator comparator = WordComparator.forType(value.type());
         Comparator<Entry> byValue = (left, right) -> comparator.compare(left.value(), right.value(), pool);
         this.order = byValue.thenComparingInt(Entry::row);
-        context.addCleanup(() ->
-                sortedGroups.values().forEach(group -> group.forEach(entry -> pool.release(entry.value()))));
+        this.charge = scratch.getHeap().openCharge(this::discardSortedGroups);
+        context.addCleanup(this::discardSortedGroups);
+    }
+
+    private void discardSortedGroups() {
+        sortedGroups.values().forEach(group -> group.forEach(entry -> pool.release(entry.value())));
+        sortedGroups.clear();
+    }
+
+    private void retainEntry(long value) {
+        pool.retain(value);
+        charge.addBytes(RangeIndexedSide.SORTED_ENTRY_BYTES);
     }
 
     /** Returns the left side of {@code join} if it has the required shape. */
@@ -152,7 +164,7 @@ final class ThresholdSide implements StoredSide {
                 && Arrays.equals(keys.copyRow(index), keys.copyRow(index + 1));
     }
 
-    /** Returns null for a group that is small, or that has no row with a value. */
+    /** Returns null for a group that is small, that has no row with a value, or for which the heap has no room. */
     private @Nullable NavigableSet<Entry> findSortedGroup(long[] key) {
         RowTable table = rows.getTable();
         int firstRow = table.findGroup(key);
@@ -163,13 +175,16 @@ final class ThresholdSide implements StoredSide {
     }
 
     private @Nullable NavigableSet<Entry> sortGroup(int firstRow) {
+        if (!charge.hasCacheRoom(rows.getTable().getGroupSize(firstRow) * RangeIndexedSide.SORTED_ENTRY_BYTES)) {
+            return null;
+        }
         NavigableSet<Entry> group = new TreeSet<>(order);
         PairConsumer sorter = (chunk, rowIds, _) -> {
             long[] words = values.evaluate(chunk)[0];
             for (int index = 0; index < chunk.getRowCount(); index++) {
                 if (!Words.isNullOrError(words[index])) {
                     group.add(new Entry(words[index], rowIds[index]));
-                    pool.retain(words[index]);
+                    retainEntry(words[index]);
                 }
             }
         };
@@ -184,9 +199,10 @@ final class ThresholdSide implements StoredSide {
             return;
         }
         if (newRow != RowTable.ABSENT && group.add(new Entry(value, newRow))) {
-            pool.retain(value);
+            retainEntry(value);
         } else if (newRow == RowTable.ABSENT && group.remove(new Entry(value, oldRow))) {
             pool.release(value);
+            charge.addBytes(-RangeIndexedSide.SORTED_ENTRY_BYTES);
         }
         if (group.isEmpty()) {
             sortedGroups.remove(key);

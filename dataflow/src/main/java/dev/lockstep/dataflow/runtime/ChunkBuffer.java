@@ -11,12 +11,14 @@ public final class ChunkBuffer {
     private static final int MIN_CAPACITY = 256;
 
     private final ArrayPool<long[]> arrays;
+    private final HeapLedger.Charge charge;
     private final int width;
     private final List<Batch> chunks = new ArrayList<>();
 
     public ChunkBuffer(int width, Scratch scratch) {
         this.arrays = scratch.getWordArrays();
         this.width = width;
+        this.charge = scratch.getHeap().openCharge(this::discardRows);
     }
 
     public boolean isEmpty() {
@@ -46,7 +48,13 @@ public final class ChunkBuffer {
             consumer.accept(chunk);
             releaseChunk(chunk);
         }
+        discardRows();
+    }
+
+    /** Drops the chunks without recycling them, because an interrupted {@link #drain} may have recycled some. */
+    private void discardRows() {
         chunks.clear();
+        charge.releaseAll();
     }
 
     /** Returns the last chunk, with capacity for {@code count} more rows. The first one grows on demand, to stay compact. */
@@ -64,6 +72,7 @@ public final class ChunkBuffer {
 
     private Batch takeChunk(int rowCount) {
         int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
+        charge.addBytes((width + 1L) * capacity * Long.BYTES);
         long[][] columns = new long[width][];
         for (int column = 0; column < width; column++) {
             columns[column] = arrays.takeArray(capacity);
@@ -72,6 +81,7 @@ public final class ChunkBuffer {
     }
 
     private void releaseChunk(Batch chunk) {
+        charge.addBytes(-(width + 1L) * chunk.getWeights().length * Long.BYTES);
         arrays.returnArray(chunk.getWeights(), chunk.getWeights().length);
         for (long[] column : chunk.getColumns()) {
             arrays.returnArray(column, column.length);

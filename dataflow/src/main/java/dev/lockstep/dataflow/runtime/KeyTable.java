@@ -22,6 +22,7 @@ public final class KeyTable {
 
     private final int keyWidth;
     private final Scratch scratch;
+    private final HeapLedger.Charge charge;
 
     /** By key number: the key's words, and then words that belong to the owner and are 0 for a new key. */
     private final long[][] columns;
@@ -38,6 +39,7 @@ public final class KeyTable {
     public KeyTable(int keyWidth, int valueWidth, Scratch scratch) {
         this.keyWidth = keyWidth;
         this.scratch = scratch;
+        this.charge = scratch.getHeap().openCharge(this::clear);
         columns = new long[keyWidth + valueWidth][];
         Arrays.fill(columns, NO_WORDS);
     }
@@ -98,6 +100,7 @@ public final class KeyTable {
         for (int column = 0; column < columns.length; column++) {
             replaceColumn(column, NO_WORDS);
         }
+        charge.releaseAll();
         previousSize = size;
         size = 0;
     }
@@ -241,6 +244,8 @@ public final class KeyTable {
     private void grow() {
         int expectedCapacity = Math.clamp(previousSize + previousSize / 8L, MIN_CAPACITY, MAX_INITIAL_CAPACITY);
         int capacity = Math.max(2 * getCapacity(), IntMath.ceilingPowerOfTwo(expectedCapacity));
+        charge.addBytes(
+                (long) (capacity - getCapacity()) * (columns.length * Long.BYTES + SLOTS_PER_KEY * Integer.BYTES));
         for (int column = 0; column < columns.length; column++) {
             long[] words = scratch.getWordArrays().takeArray(capacity);
             System.arraycopy(columns[column], 0, words, 0, size);

@@ -15,6 +15,7 @@ final class PackedRows {
     private static final int LENGTH_BITS = 7;
 
     private final Scratch scratch;
+    private final HeapLedger.Charge charge;
     private final List<long[]> pages = new ArrayList<>();
 
     /** The last row's words, followed by its weight. */
@@ -25,6 +26,7 @@ final class PackedRows {
 
     PackedRows(int width, Scratch scratch) {
         this.scratch = scratch;
+        this.charge = scratch.getHeap().openCharge(pages::clear);
         this.previousWords = new long[width + 1];
     }
 
@@ -61,12 +63,14 @@ final class PackedRows {
         scratch.release(mark);
         pages.forEach(page -> scratch.getWordArrays().returnArray(page, PAGE_WORDS));
         pages.clear();
+        charge.releaseAll();
     }
 
     private void writeBits(long bits, int bitCount) {
         for (int written = 0; written < bitCount; ) {
             int offset = (int) (bitIndex % Long.SIZE);
             if (bitIndex == (long) pages.size() * PAGE_WORDS * Long.SIZE) {
+                charge.addBytes((long) PAGE_WORDS * Long.BYTES);
                 pages.add(scratch.getWordArrays().takeArray(PAGE_WORDS));
                 Arrays.fill(pages.getLast(), 0);
             }

@@ -22,6 +22,7 @@ public final class Scratch {
 
     private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
+    private final HeapLedger heap = new HeapLedger();
     private final Prefetcher prefetcher = new Prefetcher();
     private ByteWriter writer = new ByteWriter();
     private long[][] columns = new long[0][];
@@ -79,6 +80,10 @@ public final class Scratch {
         }
         writer.clear();
         return writer;
+    }
+
+    public HeapLedger getHeap() {
+        return heap;
     }
 
     Prefetcher getPrefetcher() {

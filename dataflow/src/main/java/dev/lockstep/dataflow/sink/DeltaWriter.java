@@ -3,10 +3,12 @@ package dev.lockstep.dataflow.sink;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaChecksum;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.Scratch;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +20,7 @@ final class DeltaWriter {
     private final DeltaCodec codec;
     private final ValuePool pool;
     private final Scratch scratch;
+    private final HeapLedger.Charge charge;
     private final List<Block> blocks = new ArrayList<>();
 
     /** One view's encoded rows of one chunk. */
@@ -30,6 +33,7 @@ final class DeltaWriter {
         this.codec = codec;
         this.pool = pool;
         this.scratch = scratch;
+        this.charge = scratch.getHeap().openCharge(blocks::clear);
     }
 
     /**
@@ -39,6 +43,11 @@ final class DeltaWriter {
      * @param ends by route, where its rows end in {@code sortedRows}
      */
     void addRows(Batch rows, int[] sortedRows, int[] ends) {
+        long valueBytes = Handles.sumByteCounts(rows, pool);
+        if (!charge.tryAddEncodedBytes(valueBytes)) {
+            return;
+        }
+        long encodedBytes = 0;
         long[] rowChecksums = scratch.allocateColumn();
         DeltaChecksum.computeByRow(rows, pool, rowChecksums);
         for (int route = 0, from = 0; route < ends.length; from = ends[route++]) {
@@ -50,8 +59,10 @@ final class DeltaWriter {
                 ByteWriter writer = scratch.getEmptyWriter();
                 codec.encode(rows, sortedRows, from, ends[route], pool, writer);
                 blocks.add(new Block(route, ends[route] - from, checksum, writer.toByteArray()));
+                encodedBytes += writer.getSize();
             }
         }
+        charge.tryAddEncodedBytes(encodedBytes - valueBytes);
     }
 
     /** Appends the nonempty deltas to {@code deltas}, and starts the next timestamp. */
@@ -65,6 +76,7 @@ final class DeltaWriter {
             deltas.add(joinBlocks(from, to));
         }
         blocks.clear();
+        charge.releaseAll();
     }
 
     private ViewDelta joinBlocks(int from, int to) {

@@ -16,6 +16,7 @@ public final class Allocator implements AutoCloseable {
     private final long[] bytesByUse = new long[MemoryUse.values().length];
 
     private long cacheBytes;
+    private long heapBytes;
 
     public Allocator(MemoryBudget budget) {
         this.budget = budget;
@@ -46,6 +47,16 @@ public final class Allocator implements AutoCloseable {
     void addUsedBytes(MemoryUse use, long deltaBytes) {
         bytesByUse[use.ordinal()] += deltaBytes;
         budget.addUsedBytes(use, deltaBytes);
+    }
+
+    /** Records what the shard's operators hold on the Java heap. */
+    public void setHeapBytes(long sizeBytes) {
+        budget.getHeap().updateShard(heapBytes, sizeBytes);
+        heapBytes = sizeBytes;
+    }
+
+    public MemoryBudget getBudget() {
+        return budget;
     }
 
     public RegionSet createRegionSet(Residency residency) {
@@ -93,6 +104,7 @@ public final class Allocator implements AutoCloseable {
         sizeByAddress.clear();
         placement.freeAll();
         addCacheBytes(-cacheBytes);
+        setHeapBytes(0);
         for (MemoryUse use : MemoryUse.values()) {
             addUsedBytes(use, -bytesByUse[use.ordinal()]);
         }

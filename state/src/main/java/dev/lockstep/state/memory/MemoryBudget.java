@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The account of one worker's native memory, shared by its shards. The least used pages beyond its limit are backed by a file.
+ * The account of one worker's state, shared by its shards. The least used pages of native memory beyond its limit are backed by a file.
  * Small tables and the caches of spilled pages and rows count towards the limit but never spill. Thread-safe.
  */
 public final class MemoryBudget implements AutoCloseable {
@@ -30,8 +30,16 @@ public final class MemoryBudget implements AutoCloseable {
 
     private static final int HEADROOM_DIVISOR = 20;
 
+    /** Operators may hold this share of the Java heap. */
+    private static final double HEAP_SHARE = 0.4;
+
+    /** The default spill limit leaves one part in this many of the disk's space unused, for the writes in flight. */
+    private static final int DISK_RESERVE_DIVISOR = 10;
+
     private final long limitBytes;
+    private final long spillLimitBytes;
     private final @Nullable SpillFile spillFile;
+    private final HeapBudget heap;
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
     private final AtomicBoolean hasSpillFailed = new AtomicBoolean();
@@ -40,19 +48,34 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong cacheBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
 
-    private MemoryBudget(long limitBytes, @Nullable SpillFile spillFile) {
+    private MemoryBudget(long limitBytes, long heapLimitBytes, long spillLimitBytes, @Nullable SpillFile spillFile) {
+        this.heap = new HeapBudget(heapLimitBytes);
+        this.spillLimitBytes = spillLimitBytes;
         this.limitBytes = limitBytes;
         this.spillFile = spillFile;
     }
 
     /** Returns a budget that keeps everything in memory and needs no {@link #close}. */
     public static MemoryBudget createUnlimited() {
-        return new MemoryBudget(Long.MAX_VALUE, null);
+        return new MemoryBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, null);
     }
 
     /** Returns a budget that spills to a temporary file in {@code spillDirectory} beyond {@code limitBytes}. */
     public static MemoryBudget create(long limitBytes, Path spillDirectory) {
-        return new MemoryBudget(limitBytes, new SpillFile(spillDirectory));
+        return create(limitBytes, getDefaultHeapLimitBytes(), Long.MAX_VALUE, spillDirectory);
+    }
+
+    /** Returns a budget with a limit for its {@link #getHeap} and for {@link #getSpillLimitBytes}. */
+    public static MemoryBudget create(long limitBytes, long heapLimitBytes, long spillLimitBytes, Path spillDirectory) {
+        return new MemoryBudget(limitBytes, heapLimitBytes, spillLimitBytes, new SpillFile(spillDirectory));
+    }
+
+    public static long getDefaultHeapLimitBytes() {
+        return (long) (HEAP_SHARE * Runtime.getRuntime().maxMemory());
+    }
+
+    public HeapBudget getHeap() {
+        return heap;
     }
 
     /**
@@ -86,8 +109,16 @@ public final class MemoryBudget implements AutoCloseable {
         return limitBytes;
     }
 
-    /** Returns the free space on the disk of the spill file. */
-    public long getFreeDiskBytes() {
+    /**
+     * Returns the spilled bytes from which growing writes are refused: the configured limit, or what the disk has room for.
+     * Writes that have been acknowledged spill beyond it.
+     */
+    public long getSpillLimitBytes() {
+        long diskBytes = getSpilledBytes() + getFreeDiskBytes();
+        return Math.min(spillLimitBytes, diskBytes - diskBytes / DISK_RESERVE_DIVISOR);
+    }
+
+    private long getFreeDiskBytes() {
         return spillFile == null ? 0 : spillFile.getUsableBytes();
     }
 

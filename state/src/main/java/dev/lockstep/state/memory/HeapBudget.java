@@ -1,0 +1,50 @@
+package dev.lockstep.state.memory;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The part of a {@link MemoryBudget} for what operators hold on the Java heap, which cannot spill. Thread-safe. */
+public final class HeapBudget {
+    /** The account may exceed its limit by one part in this many while the operators that caused it are failed. */
+    private static final int OVERDRAFT_DIVISOR = 4;
+
+    private static final long MIN_FAILING_BYTES = 256 << 10;
+
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicInteger shardCount = new AtomicInteger();
+
+    HeapBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Returns whether an optional cache of {@code sizeBytes} would leave half of the limit free. */
+    public boolean hasCacheRoom(long sizeBytes) {
+        return usedBytes.get() + sizeBytes < limitBytes / 2;
+    }
+
+    /**
+     * Returns the size on one shard from which an operator must fail if {@code addedBytes} more were used, or {@link Long#MAX_VALUE}
+     * within the limit. It falls as the overdraft grows, so the largest operators fail first.
+     */
+    public long getFailingBytes(long addedBytes) {
+        long overdraftBytes = usedBytes.get() + addedBytes - limitBytes;
+        long remainingBytes = limitBytes / OVERDRAFT_DIVISOR - overdraftBytes;
+        return overdraftBytes <= 0
+                ? Long.MAX_VALUE
+                : Math.max(MIN_FAILING_BYTES, remainingBytes / OVERDRAFT_DIVISOR / Math.max(1, shardCount.get()));
+    }
+
+    void updateShard(long oldBytes, long newBytes) {
+        usedBytes.addAndGet(newBytes - oldBytes);
+        shardCount.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
+    }
+}
