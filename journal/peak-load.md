@@ -47,3 +47,11 @@ It gave no usable comparison, because the script printed its figures only at the
 A full disk would explain the last two. Such a machine has 80 GB free, and later runs filled 250 MB/s, which exhausts that in under
 six minutes; `faults` passed on a new cluster. The failed run's free space was not recorded and its logs are lost, so the cause is inferred.
 Give each scenario its own cluster unless the disk is that large, and print each result as it arrives.
+
+## Proving that the load was stored
+
+A file workload sent empty transactions after the warm-up's pause, and the run passed, because nothing compared the tables with
+the input. Counting rows and summing columns cannot follow upserts, and a full copy of 40 million accounts would cost as much as a
+worker. The load generator therefore keeps the rows of a sample of keys, halves the sample whenever it exceeds 100,000 rows, and
+applies its own segments in commit order. Small runs are checked in full. At scale 1 with 15 minutes of history, on the
+reference cluster, it compared 275,667 rows and all 5,000 subscribers; all checks together took 80 s.

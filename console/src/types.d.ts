@@ -1,5 +1,5 @@
 /** Shapes of the HTTP interface that the console reads. */
-export type Cell = string | boolean | null;
+export type Cell = string | number | boolean | null;
 export type Row = Cell[];
 
 export interface Schema {
@@ -7,8 +7,9 @@ export interface Schema {
   types: string[];
 }
 
-export interface StatementResult extends Schema {
-  rows: Row[];
+export interface ScriptResult {
+  timestamp: number;
+  results: (Schema & { rows: Row[] })[];
 }
 
 export interface ApiError {
@@ -17,10 +18,10 @@ export interface ApiError {
 }
 
 export interface FeedEvent {
-  timestamp: string;
+  timestamp: number;
   snapshot?: boolean;
   schemas?: Record<string, Schema>;
-  changes: Record<string, { weight: string; row: Row }[]>;
+  changes: Record<string, { weight: number | string; row: Row }[]>;
   errors?: Record<string, ApiError>;
 }
 
@@ -36,12 +37,60 @@ export interface NodeStatus {
 export interface ViewStatus {
   name: string;
   state_bytes?: number;
+  source_lag_ms?: number;
+}
+
+export interface ConnectorStatus {
+  name: string;
+  state: string;
+  lag_ms: number | null;
+  last_error?: string | null;
 }
 
 export interface ClusterStatus {
+  timestamp: number;
+  clock_ms: number;
   stall_ms: number;
   publication_p99_ms: number;
   transactions_per_second: number;
   nodes: NodeStatus[];
+  connectors: ConnectorStatus[];
   views: ViewStatus[];
+}
+
+export interface SortOrder {
+  columnIndex: number;
+  isDescending: boolean;
+}
+
+/** The first rows of a table that has `rowCount`. */
+export interface Page {
+  schema: Schema;
+  rows: Row[];
+  rowCount: number;
+}
+
+export interface ViewRequest {
+  name: string;
+  filter: string;
+  order?: SortOrder;
+}
+
+/** A message to the feed's worker. */
+export interface FeedSettings {
+  token: string;
+  views: ViewRequest[];
+}
+
+/** `page` is absent if the view's rows have not changed. */
+export interface ViewUpdate {
+  name: string;
+  page?: Page;
+  error?: string;
+}
+
+/** A message from the feed's worker. It has no timestamp if it reports views that the gateway refuses. */
+export interface FeedUpdate {
+  timestamp?: number;
+  views: ViewUpdate[];
 }

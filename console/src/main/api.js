@@ -1,38 +1,43 @@
-/** Calls to the gateway's HTTP interface, authenticated by a token that lasts for the browser tab. */
+/** Calls to the gateway's HTTP interface. */
 
-/** @import { ApiError, ClusterStatus, StatementResult } from "../types.js" */
+/** @import { ApiError, ClusterStatus, ScriptResult } from "../types.js" */
 
-const TOKEN_KEY = "lockstep.token";
-const STATUS_TIMEOUT_MILLIS = 3000;
+const REQUEST_TIMEOUT_MILLIS = 3000;
+const TOKEN_TIMEOUT_MILLIS = 15_000;
 
-export class AuthenticationError extends Error {}
-
-export function getToken() {
-  return sessionStorage.getItem(TOKEN_KEY);
+/** An error that the gateway reported, as opposed to a failure of the connection. */
+export class GatewayError extends Error {
+  /** @param {ApiError} error */
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
 }
 
-export function clearToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
+/** @param {unknown} error */
+export function isAuthenticationError(error) {
+  return error instanceof GatewayError && error.code === "authentication_failed";
 }
 
 /**
- * Parses JSON and keeps each number as its source text, because a bigint does not fit a JavaScript number.
+ * Parses JSON, and keeps an integer that does not fit a JavaScript number as its source text.
  * @param {string} text
  * @returns {unknown}
  */
 export function parseExactJson(text) {
   /** @type {(key: string, value: unknown, context?: { source?: string }) => unknown} */
-  const keepNumberSource = (_key, value, context) =>
-    typeof value === "number" ? (context?.source ?? String(value)) : value;
-  return JSON.parse(text, keepNumberSource);
+  const keepLargeInteger = (_key, value, context) =>
+    /^-?\d{16,}$/.test(context?.source ?? "") ? context?.source : value;
+  // A reviver makes parsing several times slower.
+  return JSON.parse(text, /\d{16}/.test(text) ? keepLargeInteger : undefined);
 }
 
 /**
  * @param {string} path
- * @param {RequestInit} options
  * @param {string} authorization
+ * @param {RequestInit} options
  */
-export async function sendRequest(path, options, authorization = `Bearer ${getToken() ?? ""}`) {
+export async function sendRequest(path, authorization, options) {
   // Omitting ambient credentials also suppresses the browser's own password dialog on status 401.
   const response = await fetch(new URL(path, location.origin), {
     ...options,
@@ -41,29 +46,43 @@ export async function sendRequest(path, options, authorization = `Bearer ${getTo
   });
   if (response.ok) return response;
   const { error } = /** @type {{ error: ApiError }} */ (await response.json());
-  throw response.status === 401 ? new AuthenticationError(error.message) : new Error(error.message);
+  throw new GatewayError(error);
 }
 
 /**
  * @param {string} user
  * @param {string} password
  */
-export async function signIn(user, password) {
+export async function createToken(user, password) {
   const credentials = btoa(String.fromCodePoint(...new TextEncoder().encode(`${user}:${password}`)));
   const body = JSON.stringify({ scope: "all", ttl_seconds: 12 * 3600 });
-  const response = await sendRequest("/v1/tokens", { method: "POST", body }, `Basic ${credentials}`);
+  const signal = AbortSignal.timeout(TOKEN_TIMEOUT_MILLIS);
+  const response = await sendRequest("/v1/tokens", `Basic ${credentials}`, { method: "POST", body, signal });
   const { token } = /** @type {{ token: string }} */ (await response.json());
-  sessionStorage.setItem(TOKEN_KEY, token);
+  return token;
 }
 
-export async function fetchStatus() {
-  const response = await sendRequest("/v1/status", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MILLIS) });
+/** @param {string} token */
+export async function revokeToken(token) {
+  const signal = AbortSignal.timeout(TOKEN_TIMEOUT_MILLIS);
+  await sendRequest("/v1/tokens/revoke", `Bearer ${token}`, { method: "POST", signal });
+}
+
+/** @param {string} token */
+export async function fetchStatus(token) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
+  const response = await sendRequest("/v1/status", `Bearer ${token}`, { signal });
   const status = /** @type {ClusterStatus} */ (await response.json());
   return status;
 }
 
-/** @param {string} sql */
-export async function executeSql(sql) {
-  const response = await sendRequest("/v1/sql", { method: "POST", body: JSON.stringify({ sql }) });
-  return /** @type {{ results: StatementResult[] }} */ (parseExactJson(await response.text())).results;
+/**
+ * @param {string} token
+ * @param {string} sql
+ * @param {AbortSignal} signal
+ */
+export async function executeSql(token, sql, signal) {
+  const body = JSON.stringify({ sql });
+  const response = await sendRequest("/v1/sql", `Bearer ${token}`, { method: "POST", body, signal });
+  return /** @type {ScriptResult} */ (parseExactJson(await response.text()));
 }

@@ -1,5 +1,7 @@
 /** A line chart of the most recent samples, with a y axis that starts at zero. */
 
+import { MAX_AGE_MILLIS } from "./freshness.js";
+
 const WINDOW_MILLIS = 120_000;
 const MARGIN = { left: 44, top: 8, bottom: 18 };
 const AXIS_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
@@ -51,12 +53,15 @@ export class TimeSeriesChart {
       createShape("line", { class: "grid", x1: MARGIN.left, x2: width, y1: getY(value), y2: getY(value) }),
       createShape("text", { x: MARGIN.left - 6, y: getY(value) + 4, "text-anchor": "end" }, AXIS_FORMAT.format(value)),
     ]);
-    const points = this.#samples.map((sample) => `${getX(sample.timeMillis)},${getY(sample.value)}`).join(" ");
+    const segments = this.#samples.map(({ timeMillis, value }, index) => {
+      const followsGap = timeMillis - (this.#samples[index - 1]?.timeMillis ?? -Infinity) > MAX_AGE_MILLIS;
+      return `${followsGap ? "M" : "L"}${getX(timeMillis)},${getY(value)}`;
+    });
     this.#svg.replaceChildren(
       ...gridLines,
       createShape("text", { x: MARGIN.left, y: height - 3 }, "2 min ago"),
       createShape("text", { x: width, y: height - 3, "text-anchor": "end" }, "now"),
-      createShape("polyline", { class: "series", points }),
+      createShape("path", { class: "series", d: segments.join(" ") }),
     );
   }
 }

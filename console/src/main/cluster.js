@@ -1,14 +1,22 @@
-/** Renders the cluster's status: health, charts, the node map and the state size of each view. */
+/** Renders the cluster's status: health, charts, nodes, connectors and views. */
 
-/** @import { ClusterStatus, NodeStatus, ViewStatus } from "../types.js" */
+/** @import { ClusterStatus, ConnectorStatus, NodeStatus, ViewStatus } from "../types.js" */
 import { TimeSeriesChart } from "./chart.js";
-import { createElement, createTable, getElement, replaceTable, setText } from "./dom.js";
+import { createElement, getElement, setText } from "./dom.js";
+import { MAX_AGE_MILLIS, renderFreshness, trackFreshness } from "./freshness.js";
+import { ResultTable } from "./table.js";
 
 const LAG_WARNING_MILLIS = 1000;
 const ROLE_TITLES = { gateway: "Gateways", sequencer: "Sequencers", log: "Log nodes", worker: "Spare workers" };
 
 const throughputChart = new TimeSeriesChart(getElement("throughput-chart", SVGSVGElement));
 const latencyChart = new TimeSeriesChart(getElement("latency-chart", SVGSVGElement));
+const viewTable = new ResultTable();
+let renderedMillis = Date.now();
+
+getElement("view-sizes", HTMLElement).append(viewTable.element);
+for (const panel of document.querySelectorAll(".status-panel"))
+  trackFreshness(panel, () => Date.now() - renderedMillis);
 
 /**
  * @param {"healthy" | "warning" | "failed"} level
@@ -22,17 +30,50 @@ export function renderHealth(level, text) {
 
 /** @param {ClusterStatus} status */
 export function renderStatus(status) {
-  const downCount = status.nodes.filter((node) => node.state !== "up").length;
+  const warnings = listWarnings(status);
+  const lagMillis = status.clock_ms - status.timestamp;
   if (status.stall_ms > LAG_WARNING_MILLIS) {
     renderHealth("failed", `Stalled for ${(status.stall_ms / 1000).toFixed(1)} s`);
-  } else if (downCount > 0) {
-    renderHealth("warning", `Publishing, ${downCount} of ${status.nodes.length} nodes not up`);
+  } else if (lagMillis > MAX_AGE_MILLIS) {
+    renderHealth("failed", `Catching up, ${Math.round(lagMillis / 1000)} s behind`);
   } else {
-    renderHealth("healthy", "Publishing");
+    renderHealth(warnings.length > 0 ? "warning" : "healthy", ["Publishing", ...warnings].join(", "));
   }
   renderCharts(status);
   renderNodes(status.nodes);
+  renderConnectors(status.connectors);
   renderViewSizes(status.views);
+  renderedMillis = Date.now();
+  renderFreshness();
+}
+
+/** @param {ClusterStatus} status */
+function listWarnings({ nodes, connectors }) {
+  const downCount = nodes.filter((node) => node.state !== "up").length;
+  const laggingCount = connectors.filter((connector) => getConnectorLevel(connector) !== "healthy").length;
+  return [
+    ...(downCount > 0 ? [`${downCount} of ${nodes.length} nodes not up`] : []),
+    ...(laggingCount > 0 ? [`${laggingCount} of ${connectors.length} connectors not current`] : []),
+  ];
+}
+
+/** @param {ConnectorStatus} connector */
+function getConnectorLevel({ state, lag_ms: lagMillis }) {
+  if (state === "failed") return "failed";
+  return state === "running" && (lagMillis ?? Infinity) <= MAX_AGE_MILLIS ? "healthy" : "warning";
+}
+
+/** @param {ConnectorStatus[]} connectors */
+function renderConnectors(connectors) {
+  const tiles = connectors.map((connector) => {
+    const level = getConnectorLevel(connector);
+    const details = [connector.state];
+    if (connector.lag_ms !== null) details.push(`lag ${(connector.lag_ms / 1000).toFixed(1)} s`);
+    if (level !== "healthy" && connector.last_error) details.push(connector.last_error);
+    return createElement("div", `node ${level}`, createElement("strong", "", connector.name), details.join(", "));
+  });
+  getElement("connectors", HTMLElement).replaceChildren(...tiles);
+  getElement("connector-panel", HTMLElement).hidden = tiles.length === 0;
 }
 
 /** @param {ClusterStatus} status */
@@ -83,7 +124,8 @@ function renderViewSizes(views) {
     .toSorted((left, right) => (right.state_bytes ?? 0) - (left.state_bytes ?? 0))
     .map((view) => [view.name, view.state_bytes === undefined ? "" : formatBytes(view.state_bytes)]);
   const schema = { columns: ["View", "State, including shared operators"], types: ["text", "bigint"] };
-  replaceTable(getElement("view-sizes", HTMLElement), createTable(schema, rows));
+  viewTable.renderRows(schema, rows);
   const names = getElement("view-names", HTMLDataListElement);
-  if (names.options.length !== views.length) names.replaceChildren(...views.map((view) => new Option(view.name)));
+  if ([...names.options].map((option) => option.value).join() !== views.map((view) => view.name).join())
+    names.replaceChildren(...views.map((view) => new Option(view.name)));
 }

@@ -1,21 +1,27 @@
-/** Shows several views from one feed, so that all of them are always rendered at the same timestamp. */
+/** Shows a card for each view that the URL fragment names. A web worker supplies their rows. */
 
-/** @import { ApiError, FeedEvent, Row, Schema } from "../types.js" */
-import { getToken, parseExactJson, sendRequest } from "./api.js";
-import { createElement, createTable, getElement, getErrorMessage, replaceTable, setText } from "./dom.js";
+/** @import { ClusterStatus, FeedSettings, FeedUpdate, ViewUpdate } from "../types.js" */
+import { createElement, getElement, setText } from "./dom.js";
+import { readViews, writeViews } from "./fragment.js";
+import { renderFreshness, trackFreshness } from "./freshness.js";
+import { PageTable } from "./table.js";
 
-const MIN_INTERVAL_MILLIS = 250;
-/** A snapshot above this size would exhaust the tab's memory, so the gateway is asked to refuse it. */
-const MAX_SNAPSHOT_ROWS = 50_000;
-const COLLATOR = new Intl.Collator("en", { numeric: true });
+/** @type {Map<string, ViewCard>} */
+let cardsByName = new Map();
+/** @type {Worker | undefined} */
+let feedWorker;
+/** @type {string | undefined} */
+let feedToken;
+/** The gateway's clock minus the browser's. */
+let clockOffsetMillis = 0;
+/** @type {Map<string, number>} */
+let sourceLagsByName = new Map();
 
-class LiveView {
-  /** @type {Map<string, { row: Row, weight: number }>} */
-  #contents = new Map();
-  /** @type {Schema} */
-  #schema = { columns: [], types: [] };
-  #body = createElement("div", "");
+class ViewCard {
+  table = new PageTable(postSettings);
   #error = createElement("p", "error");
+  /** @type {number | undefined} */
+  #timestamp;
 
   /**
    * @param {string} name
@@ -25,100 +31,77 @@ class LiveView {
     this.name = name;
     this.filter = filter;
     const removeButton = createElement("button", "secondary", "Remove");
-    removeButton.addEventListener("click", () => unwatchView(name));
+    removeButton.addEventListener("click", () => changeViews((views) => views.delete(name)));
     const title = createElement("h3", "", filter ? `${name} WHERE ${filter}` : name, removeButton);
-    this.element = createElement("div", "live-view", title, this.#error, this.#body);
+    this.element = createElement("div", "live-view", title, this.#error, this.table.element);
+    trackFreshness(this.element, () =>
+      this.#timestamp === undefined
+        ? 0
+        : Date.now() + clockOffsetMillis - this.#timestamp + (sourceLagsByName.get(name) ?? 0),
+    );
   }
 
-  /** @param {FeedEvent} event */
-  applyEvent(event) {
-    if (event.snapshot) this.#contents.clear();
-    this.#schema = event.schemas?.[this.name] ?? this.#schema;
-    const changes = event.changes[this.name] ?? [];
-    for (const { row, weight } of changes) {
-      const key = JSON.stringify(row);
-      const totalWeight = (this.#contents.get(key)?.weight ?? 0) + Number(weight);
-      if (totalWeight === 0) this.#contents.delete(key);
-      else this.#contents.set(key, { row, weight: totalWeight });
-    }
-    const error = event.errors?.[this.name];
-    this.#error.textContent = error?.message ?? "";
-    this.#body.hidden = error !== undefined;
-    if (event.snapshot || changes.length > 0) this.#renderRows();
-  }
-
-  #renderRows() {
-    const rows = [...this.#contents]
-      .sort(([left], [right]) => COLLATOR.compare(left, right))
-      .flatMap(([, { row, weight }]) => Array.from({ length: weight }, () => row));
-    replaceTable(this.#body, createTable(this.#schema, rows));
+  /**
+   * @param {ViewUpdate} update
+   * @param {number | undefined} timestamp
+   */
+  renderUpdate({ page, error }, timestamp) {
+    this.#timestamp = timestamp;
+    this.#error.textContent = error ?? "";
+    this.table.element.hidden = error !== undefined;
+    if (page) this.table.renderPage(page);
   }
 }
 
-/** @type {Map<string, LiveView>} */
-const watchedViews = new Map();
-/** @type {EventSource | undefined} */
-let eventSource;
+function postSettings() {
+  const views = [...cardsByName.values()].map(({ name, filter, table }) => ({ name, filter, order: table.order }));
+  feedWorker?.postMessage(/** @satisfies {FeedSettings} */ ({ token: feedToken ?? "", views }));
+}
+
+/** @param {FeedUpdate} update */
+function renderUpdate({ timestamp, views }) {
+  for (const view of views) cardsByName.get(view.name)?.renderUpdate(view, timestamp);
+  if (timestamp !== undefined) setText("feed-timestamp", `all at ${new Date(timestamp).toISOString()}`);
+  renderFreshness();
+}
+
+/** @param {(filtersByName: Map<string, string>) => unknown} change */
+export function changeViews(change) {
+  const views = readViews();
+  change(views);
+  writeViews(views);
+  showViews(feedToken);
+}
 
 /**
- * @param {string} name
- * @param {string} filter
+ * Restarts the feed for the views in the URL fragment.
+ * @param {string | undefined} token removes all cards if undefined
  */
-export function watchView(name, filter) {
-  watchedViews.set(name, new LiveView(name, filter));
-  reopenFeed();
-}
-
-/** @param {string} name */
-function unwatchView(name) {
-  watchedViews.delete(name);
-  reopenFeed();
-}
-
-function reopenFeed() {
-  eventSource?.close();
-  setText("feed-error", "");
+export function showViews(token) {
+  feedWorker?.terminate();
+  feedToken = token;
+  const views = token === undefined ? [] : [...readViews()];
+  cardsByName = new Map(
+    views.map(([name, filter]) => {
+      const card = cardsByName.get(name);
+      return [name, card?.filter === filter ? card : new ViewCard(name, filter)];
+    }),
+  );
+  getElement("live-views", HTMLElement).replaceChildren(...[...cardsByName.values()].map((card) => card.element));
   setText("feed-timestamp", "");
-  const views = [...watchedViews.values()];
-  getElement("live-views", HTMLElement).replaceChildren(...views.map((view) => view.element));
   if (views.length === 0) return;
-  const parameters = new URLSearchParams([
-    ["views", views.map((view) => view.name).join(",")],
-    ["min_interval_ms", String(MIN_INTERVAL_MILLIS)],
-    ["resumable", "true"],
-    ["max_snapshot_rows", String(MAX_SNAPSHOT_ROWS)],
-    ["access_token", getToken() ?? ""],
-    ...views.filter((view) => view.filter).map((view) => [`filter.${view.name}`, view.filter]),
-  ]);
-  const source = new EventSource(new URL(`/v1/subscribe?${parameters.toString()}`, location.origin));
-  source.addEventListener("message", (message) => {
-    const event = /** @type {FeedEvent} */ (parseExactJson(String(message.data)));
-    for (const view of views) view.applyEvent(event);
-    setText("feed-timestamp", `all at ${new Date(Number(event.timestamp)).toISOString()}`);
-  });
-  source.addEventListener("error", (event) => void handleFeedError(source, event));
-  eventSource = source;
+  feedWorker = new Worker(new URL("/console/feed-worker.js", location.origin), { type: "module" });
+  feedWorker.addEventListener("message", (/** @type {MessageEvent<FeedUpdate>} */ message) =>
+    renderUpdate(message.data),
+  );
+  postSettings();
 }
 
 /**
- * The gateway's own error event carries the cause. A refused request does not expose its body to
- * EventSource, so it is repeated with fetch. After a connection failure EventSource resumes by itself.
- * @param {EventSource} source
- * @param {Event} event
+ * Updates what the age of a card is measured against.
+ * @param {ClusterStatus} status
  */
-async function handleFeedError(source, event) {
-  if (event instanceof MessageEvent) {
-    source.close();
-    const { error } = /** @type {{ error: ApiError }} */ (parseExactJson(String(event.data)));
-    if (error.code === "cursor_expired") reopenFeed();
-    else setText("feed-error", error.message);
-  } else if (source.readyState === EventSource.CLOSED) {
-    try {
-      const response = await sendRequest(source.url, {});
-      await response.body?.cancel();
-      reopenFeed();
-    } catch (error) {
-      setText("feed-error", getErrorMessage(error));
-    }
-  }
+export function updateViewAges(status) {
+  clockOffsetMillis = status.clock_ms - Date.now();
+  sourceLagsByName = new Map(status.views.map((view) => [view.name, view.source_lag_ms ?? 0]));
 }

@@ -1,74 +1,98 @@
-/** Entry point: signs in, then polls the status. The URL fragment may hold `user`, `password` and `views`. */
+/** Entry point: signs in, and then polls the status. The token lasts for the browser tab. */
 
-import { AuthenticationError, clearToken, fetchStatus, getToken, signIn } from "./api.js";
+import { createToken, fetchStatus, isAuthenticationError, revokeToken } from "./api.js";
 import { renderHealth, renderStatus } from "./cluster.js";
 import { getElement, getErrorMessage, setText } from "./dom.js";
-import { watchView } from "./live-views.js";
-import { initializeSqlEditor } from "./sql-editor.js";
+import { splitNames, takeCredentials } from "./fragment.js";
+import { changeViews, showViews, updateViewAges } from "./live-views.js";
+import { initializeSqlEditor, resetSqlEditor } from "./sql-editor.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
-const fragment = new URLSearchParams(location.hash.slice(1));
+const TOKEN_KEY = "lockstep.token";
+
+function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY) ?? undefined;
+}
 
 /** @param {string} id */
 function getInputValue(id) {
   return getElement(id, HTMLInputElement).value;
 }
 
-function signOut() {
-  clearToken();
-  location.reload();
-}
-
-async function pollStatus() {
-  try {
-    renderStatus(await fetchStatus());
-  } catch (error) {
-    if (error instanceof AuthenticationError) signOut();
-    else renderHealth("failed", `No status: ${getErrorMessage(error)}`);
+/**
+ * Shows the dashboard, or without a token the sign-in form with `message`.
+ * @param {string | undefined} token
+ */
+function setToken(token, message = "") {
+  if (token === undefined) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    resetSqlEditor();
+  } else {
+    sessionStorage.setItem(TOKEN_KEY, token);
+    getElement("password", HTMLInputElement).value = "";
   }
-  setTimeout(() => void pollStatus(), POLL_INTERVAL_MILLIS);
-}
-
-function showDashboard() {
-  getElement("sign-in", HTMLElement).hidden = true;
-  for (const id of ["dashboard", "cluster-state", "sign-out"]) getElement(id, HTMLElement).hidden = false;
-  for (const name of fragment.get("views")?.split(",") ?? []) watchView(name, "");
-  void pollStatus();
+  getElement("sign-in", HTMLElement).hidden = token !== undefined;
+  for (const id of ["dashboard", "cluster-state", "sign-out"]) getElement(id, HTMLElement).hidden = token === undefined;
+  setText("sign-in-error", message);
+  showViews(token);
 }
 
 /**
  * @param {string} user
  * @param {string} password
  */
-async function submitCredentials(user, password) {
+async function signIn(user, password) {
   try {
-    await signIn(user, password);
-    showDashboard();
+    setToken(await createToken(user, password));
   } catch (error) {
-    getElement("sign-in", HTMLElement).hidden = false;
-    setText("sign-in-error", getErrorMessage(error));
+    setToken(undefined, getErrorMessage(error));
   }
+}
+
+async function signOut() {
+  try {
+    await revokeToken(getToken() ?? "");
+    setToken(undefined);
+  } catch (error) {
+    const warning = `The token could not be revoked (${getErrorMessage(error)}); changing your password revokes it.`;
+    setToken(undefined, isAuthenticationError(error) ? "" : warning);
+  }
+}
+
+async function pollStatus() {
+  const token = getToken();
+  try {
+    const status = token === undefined ? undefined : await fetchStatus(token);
+    if (status) {
+      updateViewAges(status);
+      renderStatus(status);
+    }
+  } catch (error) {
+    if (!isAuthenticationError(error)) renderHealth("failed", `No status: ${getErrorMessage(error)}`);
+    else if (token === getToken()) setToken(undefined, getErrorMessage(error));
+  }
+  setTimeout(() => void pollStatus(), POLL_INTERVAL_MILLIS);
+}
+
+async function applyFragment() {
+  const credentials = takeCredentials();
+  if (credentials) await signIn(credentials.user, credentials.password);
+  else setToken(getToken());
 }
 
 getElement("sign-in", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
-  void submitCredentials(getInputValue("user"), getInputValue("password"));
+  void signIn(getInputValue("user"), getInputValue("password"));
 });
 getElement("add-view", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
-  watchView(getInputValue("view-name").trim(), getInputValue("view-filter").trim());
+  changeViews((views) => {
+    for (const name of splitNames(getInputValue("view-name"))) views.set(name, getInputValue("view-filter").trim());
+  });
   getElement("add-view", HTMLFormElement).reset();
 });
-getElement("sign-out", HTMLElement).addEventListener("click", signOut);
-initializeSqlEditor();
-
-const password = fragment.get("password");
-if (password !== null) {
-  fragment.delete("password");
-  history.replaceState(null, "", `${location.origin}/#${fragment.toString()}`);
-  await submitCredentials(fragment.get("user") ?? "", password);
-} else if (getToken() === null) {
-  getElement("sign-in", HTMLElement).hidden = false;
-} else {
-  showDashboard();
-}
+getElement("sign-out", HTMLElement).addEventListener("click", () => void signOut());
+addEventListener("hashchange", () => void applyFragment());
+initializeSqlEditor(() => getToken() ?? "");
+await applyFragment();
+void pollStatus();

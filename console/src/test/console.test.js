@@ -1,21 +1,12 @@
-/**
- * Drives the console in headless Chromium against a real local cluster. CHROMIUM names the browser if it is not on
- * PATH as `chromium`; SCREENSHOT_DIRECTORY receives screenshots.
- */
+/** Drives the console in a browser against a real local cluster. SCREENSHOT_DIRECTORY receives screenshots. */
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { launchBrowser, LocalCluster } from "./cluster-fixture.js";
 
-const LAUNCHER = join(import.meta.dirname, "../../../bin/lockstep");
-const dataDirectory = mkdtempSync(join(tmpdir(), "lockstep-console-"));
-
-/** @type {{ id: string, pid: number, http_url?: string }[]} */
-let nodes;
+const cluster = new LocalCluster();
+let startOutput = "";
 /** @type {URL} */
 let gatewayUrl;
 /** @type {import("playwright-core").Browser} */
@@ -25,9 +16,21 @@ let page;
 /** @type {Error[]} */
 const pageErrors = [];
 
-/** @param {...string} parameters */
-function runClusterCommand(...parameters) {
-  return execFileSync(LAUNCHER, ["cluster", ...parameters, "--data-directory", dataDirectory], { encoding: "utf8" });
+/**
+ * @param {string} path
+ * @param {object} [body]
+ */
+function callGateway(path, body, authorization = `Basic ${btoa(`${gatewayUrl.username}:${gatewayUrl.password}`)}`) {
+  return fetch(gatewayUrl.origin + path, {
+    method: body ? "POST" : "GET",
+    body: JSON.stringify(body),
+    headers: { authorization, connection: "close" },
+  });
+}
+
+/** @param {string} name */
+function getCard(name) {
+  return page.locator(".live-view", { has: page.locator("h3", { hasText: new RegExp(`^${name}`) }) });
 }
 
 /** @param {string} sql */
@@ -59,18 +62,15 @@ async function saveScreenshot(name) {
 }
 
 before(async () => {
-  runClusterCommand("start");
-  ({ nodes } = JSON.parse(runClusterCommand("status", "--json")));
-  gatewayUrl = new URL(nodes.find((node) => node.http_url)?.http_url ?? "");
-  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath });
+  startOutput = cluster.runCommand("start");
+  gatewayUrl = cluster.getGatewayUrl();
+  browser = await launchBrowser();
   page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
   page.on("pageerror", (error) => pageErrors.push(error));
 });
 
 after(async () => {
-  runClusterCommand("stop");
-  rmSync(dataDirectory, { recursive: true });
+  cluster.destroyCluster();
   await browser.close();
   assert.deepEqual(pageErrors, []);
 });
@@ -87,7 +87,7 @@ await test("the console", async (context) => {
     await page.getByRole("button", { name: "Sign in" }).click();
     await page
       .locator("#nodes .node")
-      .nth(nodes.length - 1)
+      .nth(cluster.listNodes().length - 1)
       .waitFor();
   });
 
@@ -119,7 +119,7 @@ await test("the console", async (context) => {
   });
 
   await context.test("marks a killed worker as down while the views stay live", async () => {
-    process.kill(nodes.find((node) => node.id === "worker-0")?.pid ?? assert.fail("no worker-0"), "SIGKILL");
+    process.kill(cluster.findNode((node) => node.id === "worker-0").pid, "SIGKILL");
     await page.locator(".node.failed", { hasText: "worker-0" }).waitFor();
     await runSql("INSERT INTO accounts VALUES (3, 5)");
     await waitForLiveCell("75.00");
@@ -127,24 +127,131 @@ await test("the console", async (context) => {
   });
 
   await context.test("relies on a gateway that also serves the metrics of other nodes", async () => {
-    const authorization = `Basic ${btoa(`${gatewayUrl.username}:${gatewayUrl.password}`)}`;
-    const response = await fetch(`${gatewayUrl.origin}/metrics?node=worker-1`, { headers: { authorization } });
+    const response = await callGateway("/metrics?node=worker-1");
     const metrics = await response.text();
     assert.match(metrics, /^lockstep_worker_/m);
     assert.doesNotMatch(metrics, /^lockstep_gateway_/m);
   });
 
-  await context.test("explains a refused subscription", async () => {
-    await watchView("missing");
-    await page.locator("#feed-error", { hasText: "does not exist" }).waitFor();
+  await context.test("keeps dead nodes listed after the leader dies, until they are drained", async () => {
+    const leader = cluster.findNode((node) => node.is_leader);
+    process.kill(leader.pid, "SIGKILL");
+    await page.locator(".node.failed", { hasText: leader.id }).waitFor();
+    await page.locator(".node.failed", { hasText: "worker-0" }).waitFor();
+    await page.locator("#cluster-state", { hasText: "2 of 10 nodes not up" }).waitFor();
+    process.kill(cluster.findNode((node) => node.id === "gateway-1").pid, "SIGKILL");
+    await page.locator(".node.failed", { hasText: "gateway-1" }).waitFor();
+    cluster.runCommand("drain", "gateway-1");
+    await page.locator("#cluster-state", { hasText: "2 of 9 nodes not up" }).waitFor();
   });
 
-  await context.test("signs in from the URL fragment and then removes the password from it", async () => {
+  await context.test("marks each figure as stale while its gateway is dead", async () => {
+    process.kill(cluster.findNode((node) => node.id === "gateway-0").pid, "SIGKILL");
+    await getCard("total").getByText("Stale").waitFor();
+    for (const id of ["#nodes", "#throughput-value"]) await page.locator(`.stale ${id}`).waitFor();
+    await saveScreenshot("stale");
+    cluster.runCommand("start");
+    await page.locator(".stale").first().waitFor({ state: "detached" });
+    await waitForLiveCell("75.00");
+  });
+
+  await context.test("confines a mistyped or dropped view to its card", async () => {
+    await watchView("missing");
+    await getCard("missing").getByText("does not exist").waitFor();
+    await runSql("DROP MATERIALIZED VIEW shares");
+    await getCard("shares").getByText("does not exist").waitFor();
+    assert.equal(await getCard("shares").getByRole("cell").count(), 0);
+    await runSql("UPDATE accounts SET balance = 6 WHERE id = 3");
+    await waitForLiveCell("76.00");
+    await runSql("CREATE MATERIALIZED VIEW shares AS SELECT id, 'share ' || id AS share FROM accounts");
+    await waitForLiveCell("share 1");
+  });
+
+  await context.test("keeps views and filters across a reload", async () => {
+    await page.reload();
+    await waitForLiveCell("76.00");
+    assert.deepEqual(await getCard("shares").locator("td").allTextContents(), ["1", "share 1"]);
+  });
+
+  await context.test("runs a double click once, and nothing beside a running statement", async () => {
+    await page.getByLabel("SQL").fill("UPDATE accounts SET balance = balance + 1 WHERE id = 3");
+    await page.getByRole("button", { name: "Run" }).dblclick({ delay: 300 });
+    await page.locator("#sql-results", { hasText: "Completed" }).waitFor();
+    /** @type {Promise<import("playwright-core").Route>} */
+    const heldRequest = new Promise((resolve) => void page.route("**/v1/sql", resolve, { times: 1 }));
+    await page.getByLabel("SQL").fill("TABLE total");
+    await page.getByLabel("SQL").press("Control+Enter");
+    const route = await heldRequest;
+    await page.getByLabel("SQL").fill("DELETE FROM accounts");
+    await page.getByLabel("SQL").press("Control+Enter");
+    await route.continue();
+    await page.locator("#sql-results", { hasText: "77.00" }).waitFor();
+  });
+
+  await context.test("reports a lost reply as an unknown outcome, and a lone ROLLBACK as no change", async () => {
+    await page.route("**/v1/sql", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await runSql("UPDATE accounts SET balance = balance + 1 WHERE id = 3");
+    assert.match(await page.locator("#sql-error").innerText(), /outcome is unknown/);
+    await runSql("ROLLBACK");
+    assert.match(await page.locator("#sql-results").innerText(), /no earlier run was undone/);
+    await waitForLiveCell("78.00");
+  });
+
+  await context.test("sorts a changing view of 40,000 rows by value", async () => {
+    await runSql(`CREATE TABLE numbers (id int PRIMARY KEY, amount numeric(12,2));
+      CREATE MATERIALIZED VIEW large AS SELECT * FROM numbers`);
+    await runSql("INSERT INTO numbers SELECT n, (n - 3) * 0.25 FROM generate_series(1, 40000) AS n");
+    await page.goto(`${gatewayUrl.origin}/#views=total, large`);
+    await getCard("large").getByText("First 200 of 40000 rows").waitFor();
+    await getCard("large").getByRole("button", { name: "amount" }).click();
+    await runSql("UPDATE numbers SET amount = -amount");
+    await waitForLiveCell("-9999.25");
+    assert.deepEqual((await getCard("large").locator("td").allTextContents()).slice(0, 4), [
+      "40000",
+      "-9999.25",
+      "39999",
+      "-9999.00",
+    ]);
+    await getCard("large").getByRole("button", { name: "amount" }).click();
+    await waitForLiveCell("0.50");
+    assert.deepEqual((await getCard("large").locator("td").allTextContents()).slice(0, 4), ["1", "0.50", "2", "0.25"]);
+  });
+
+  await context.test("shows a source that does not run", async () => {
+    await runSql(`CREATE TABLE mirrored (id int PRIMARY KEY);
+      CREATE SOURCE upstream FROM postgres INTO mirrored WITH (host = '127.0.0.1', port = ${gatewayUrl.port},
+        database = bank, user = reader, password_file = '${join(cluster.directory, "absent")}', publication = changes)`);
+    await page.locator("#connectors .node.failed", { hasText: "cannot read password_file" }).waitFor();
+    await page.locator("#cluster-state", { hasText: "1 of 1 connectors not current" }).waitFor();
+  });
+
+  await context.test("asks for the password when the token expires, and then shows the same views", async () => {
+    const response = await callGateway("/v1/tokens", { scope: "all", ttl_seconds: 2 });
+    const { token } = /** @type {{ token: string }} */ (await response.json());
+    await page.evaluate((value) => sessionStorage.setItem("lockstep.token", value), token);
+    await page.reload();
+    await page.locator("#sign-in-error", { hasText: "expired" }).waitFor();
+    await page.getByLabel("User").fill(gatewayUrl.username);
+    await page.getByLabel("Password").fill(gatewayUrl.password);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await waitForLiveCell("78.00");
+  });
+
+  await context.test("revokes its token when it signs out", async () => {
+    const authorization = `Bearer ${await page.evaluate(() => sessionStorage.getItem("lockstep.token"))}`;
+    assert.equal((await callGateway("/v1/status", undefined, authorization)).status, 200);
     await page.getByRole("button", { name: "Sign out" }).click();
     await page.getByLabel("Password").waitFor();
-    await page.goto("about:blank");
-    await page.goto(`${gatewayUrl.origin}/#user=${gatewayUrl.username}&password=${gatewayUrl.password}&views=total`);
-    await waitForLiveCell("75.00");
+    assert.equal((await callGateway("/v1/status", undefined, authorization)).status, 401);
+  });
+
+  await context.test("signs in from the printed URL and then removes the password from it", async () => {
+    const printedUrl = new URL(/Web console: +(\S+)/.exec(startOutput)?.[1] ?? "");
+    await page.goto(`${printedUrl.href}&views=total`);
+    await waitForLiveCell("78.00");
     assert.ok(!page.url().includes(gatewayUrl.password));
+    await page.goto("about:blank");
+    await page.goto(`${gatewayUrl.href}${printedUrl.hash}&views=total`);
+    await waitForLiveCell("78.00");
   });
 });

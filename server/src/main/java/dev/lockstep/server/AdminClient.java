@@ -22,6 +22,9 @@ import java.util.function.Supplier;
 public final class AdminClient implements AutoCloseable {
     private static final String LOOPBACK_HOST = "127.0.0.1";
 
+    /** Twice the silence after which a repair starts. */
+    private static final long DEAD_LOG_NODE_SILENCE_MILLIS = 60_000;
+
     private final NodeEnvironment environment;
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
@@ -79,9 +82,7 @@ public final class AdminClient implements AutoCloseable {
             }
             case LOG -> {
                 call(() -> sequencers.drainLogNode(address));
-                // The other log nodes repair the copies of a dead one.
-                yield node.state() == NodeStatus.State.DOWN
-                        || findNode(address.toString()).state() == NodeStatus.State.DRAINED;
+                yield findNode(address.toString()).state() == NodeStatus.State.DRAINED || isReplacedByRepair(node);
             }
             case GATEWAY -> true;
             case SEQUENCER ->
@@ -91,6 +92,15 @@ public final class AdminClient implements AutoCloseable {
                         NodeRole.SEQUENCER,
                         address);
         };
+    }
+
+    /** Returns whether a log node is dead, and the others have restored the copies that it held. */
+    private boolean isReplacedByRepair(NodeStatus node) {
+        return node.silenceMillis() > DEAD_LOG_NODE_SILENCE_MILLIS
+                && fetchClusterStatus().nodes().stream()
+                        .filter(other -> other.descriptor().role() == NodeRole.LOG
+                                && other.silenceMillis() <= DEAD_LOG_NODE_SILENCE_MILLIS)
+                        .allMatch(other -> "0".equals(other.attributes().get("unverified_blob_count")));
     }
 
     @Override

@@ -1,0 +1,38 @@
+/** The URL fragment, which holds the watched views and their filters, and may bring credentials. */
+
+const FILTER_PREFIX = "filter.";
+
+function readParameters() {
+  return new URLSearchParams(location.hash.slice(1));
+}
+
+/** Returns the filter of each view, by name. */
+export function readViews() {
+  const parameters = readParameters();
+  const names = splitNames(parameters.get("views") ?? "");
+  return new Map(names.map((name) => [name, parameters.get(FILTER_PREFIX + name) ?? ""]));
+}
+
+/** @param {Map<string, string>} filtersByName */
+export function writeViews(filtersByName) {
+  const parameters = new URLSearchParams();
+  if (filtersByName.size > 0) parameters.set("views", [...filtersByName.keys()].join(","));
+  for (const [name, filter] of filtersByName) if (filter) parameters.set(FILTER_PREFIX + name, filter);
+  history.replaceState(null, "", `#${parameters.toString()}`);
+}
+
+/** @param {string} text */
+export function splitNames(text) {
+  return text
+    .split(",")
+    .map((name) => name.trim())
+    .filter((name) => name !== "");
+}
+
+/** Returns the fragment's credentials, if any, and removes them from the URL. */
+export function takeCredentials() {
+  const parameters = readParameters();
+  const password = parameters.get("password");
+  writeViews(readViews());
+  return password === null ? undefined : { user: parameters.get("user") ?? "", password };
+}

@@ -1,0 +1,88 @@
+/** A table whose headers choose the sort order. It keeps its header and scroll position while its rows change. */
+
+/** @import { Page, Row, Schema, SortOrder } from "../types.js" */
+import { createElement } from "./dom.js";
+import { isNumberType, selectPage } from "./rows.js";
+
+export class PageTable {
+  /** @type {SortOrder | undefined} */
+  order;
+  #header = createElement("tr", "");
+  #body = createElement("tbody", "");
+  #note = createElement("p", "note");
+  #schemaKey = "";
+  #onOrderChange;
+  element = createElement(
+    "div",
+    "table-container",
+    createElement("table", "", createElement("thead", "", this.#header), this.#body),
+    this.#note,
+  );
+
+  /** @param {() => void} onOrderChange */
+  constructor(onOrderChange) {
+    this.#onOrderChange = onOrderChange;
+  }
+
+  /** @param {Page} page */
+  renderPage({ schema, rows, rowCount }) {
+    const classNames = schema.types.map((type) => (isNumberType(type) ? "number" : ""));
+    const schemaKey = JSON.stringify([schema.columns, schema.types]);
+    if (schemaKey !== this.#schemaKey) {
+      this.#schemaKey = schemaKey;
+      this.#header.replaceChildren(
+        ...schema.columns.map((name, index) => this.#createHeader(name, index, classNames[index] ?? "")),
+      );
+    }
+    const createCells = (/** @type {Row} */ row) =>
+      row.map((cell, index) =>
+        createElement("td", `${classNames[index] ?? ""} ${cell === null ? "null" : ""}`, String(cell ?? "NULL")),
+      );
+    this.#body.replaceChildren(...rows.map((row) => createElement("tr", "", ...createCells(row))));
+    this.#note.textContent =
+      rowCount === 0 ? "No rows" : rowCount > rows.length ? `First ${rows.length} of ${rowCount} rows` : "";
+  }
+
+  /**
+   * @param {string} name
+   * @param {number} columnIndex
+   * @param {string} className
+   */
+  #createHeader(name, columnIndex, className) {
+    const cell = createElement("th", className, createElement("button", "", name));
+    cell.addEventListener("click", () => {
+      this.order = { columnIndex, isDescending: this.order?.columnIndex === columnIndex && !this.order.isDescending };
+      for (const other of this.#header.children) other.ariaSort = null;
+      cell.ariaSort = this.order.isDescending ? "descending" : "ascending";
+      this.#onOrderChange();
+    });
+    return cell;
+  }
+}
+
+/** A table that holds all its rows. */
+export class ResultTable {
+  /** @type {Schema} */
+  #schema = { columns: [], types: [] };
+  /** @type {Row[]} */
+  #rows = [];
+  #table = new PageTable(() => this.renderRows(this.#schema, this.#rows));
+  element = this.#table.element;
+
+  /**
+   * @param {Schema} schema
+   * @param {Row[]} rows
+   * @returns {void}
+   */
+  renderRows(schema, rows) {
+    this.#schema = schema;
+    this.#rows = rows;
+    this.#table.renderPage(
+      selectPage(
+        schema,
+        rows.map((row) => ({ row, weight: 1 })),
+        this.#table.order,
+      ),
+    );
+  }
+}
