@@ -11,14 +11,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A throwaway PostgreSQL server on a free loopback port, with the C collation, UTC, trust authentication and no fsync.
@@ -36,6 +39,8 @@ public final class PostgresServer implements AutoCloseable {
     private final Path directory;
     private final int port;
 
+    private UnaryOperator<String> programFinder = PostgresServer::getProgram;
+
     private PostgresServer(Path directory, int port) {
         this.directory = directory;
         this.port = port;
@@ -52,8 +57,20 @@ public final class PostgresServer implements AutoCloseable {
      * @param settings additional lines for postgresql.conf, such as {@code wal_level = logical}
      */
     public static PostgresServer start(String... settings) {
+        return start(PostgresServer::getProgram, settings);
+    }
+
+    /** Starts a server of the newest release, if {@code POSTGRES_NEWEST_BIN} names the directory of its binaries. */
+    public static Optional<PostgresServer> startNewest(String... settings) {
+        return Optional.ofNullable(System.getenv("POSTGRES_NEWEST_BIN"))
+                .map(binaryDirectory ->
+                        start(name -> Path.of(binaryDirectory, name).toString(), settings));
+    }
+
+    private static PostgresServer start(UnaryOperator<String> programFinder, String[] settings) {
         try {
             PostgresServer server = createServer(findFreePort());
+            server.programFinder = programFinder;
             server.initializeDataDirectory(List.of(settings));
             server.restart();
             return server;
@@ -130,6 +147,26 @@ public final class PostgresServer implements AutoCloseable {
         runProgram("pg_ctl", "--log=" + directory.resolve("server.log"), "start");
     }
 
+    /** Stops the server and copies its files, as a disk snapshot does. */
+    public synchronized void saveBackup() {
+        crash();
+        runCommand(List.of("cp", "-a", "data", "backup"));
+    }
+
+    /** Stops the server and replaces its files with those of {@link #saveBackup}. */
+    public synchronized void restoreBackup() {
+        crash();
+        runCommand(List.of("rm", "-r", "data"));
+        runCommand(List.of("mv", "backup", "data"));
+    }
+
+    /** Writes a file of the data directory, which only the server's user can read. */
+    public void writeFile(String name, String content) throws IOException {
+        Path file = Files.writeString(getDataDirectory().resolve(name), content);
+        Files.setOwner(file, Files.getOwner(directory));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    }
+
     /** Stops the server and deletes its files. */
     @Override
     public synchronized void close() {
@@ -162,7 +199,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private void runProgram(String name, String... arguments) {
         List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", USER_NAME, "--") : List.of());
-        command.addAll(List.of(getProgram(name), "--pgdata=" + getDataDirectory()));
+        command.addAll(List.of(programFinder.apply(name), "--pgdata=" + getDataDirectory()));
         command.addAll(List.of(arguments));
         runCommand(command);
     }

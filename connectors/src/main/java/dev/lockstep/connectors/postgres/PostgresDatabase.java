@@ -13,10 +13,12 @@ import org.postgresql.jdbc.PreferQueryMode;
 
 /** The database of a source or sink, and shorthands for JDBC. */
 public record PostgresDatabase(ConnectorContext context) {
-    private static final int SOCKET_TIMEOUT_SECONDS = 300;
+    private static final int LOGIN_TIMEOUT_SECONDS = 10;
+    private static final int SOCKET_TIMEOUT_MILLIS = 300_000;
 
     /** The text formats that Lockstep reads and writes, durable commits, and an error instead of hidden rows. */
     private static final String SESSION_OPTIONS = "-c IntervalStyle=postgres -c standard_conforming_strings=on"
+            + " -c extra_float_digits=3 -c bytea_output=hex"
             + " -c synchronous_commit=on -c row_security=off -c default_transaction_isolation=read\\ committed";
 
     /** Converts the current row of a result. */
@@ -57,8 +59,13 @@ public record PostgresDatabase(ConnectorContext context) {
 
     public static <T> List<T> queryRows(Connection connection, String sql, RowReader<T> reader, Object... parameters)
             throws SQLException {
-        try (PreparedStatement statement = prepareStatement(connection, sql, parameters);
-                ResultSet rows = statement.executeQuery()) {
+        try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
+            return readRows(statement, reader);
+        }
+    }
+
+    public static <T> List<T> readRows(PreparedStatement statement, RowReader<T> reader) throws SQLException {
+        try (ResultSet rows = statement.executeQuery()) {
             List<T> results = new ArrayList<>();
             while (rows.next()) {
                 results.add(reader.readRow(rows));
@@ -74,7 +81,7 @@ public record PostgresDatabase(ConnectorContext context) {
         }
     }
 
-    private static PreparedStatement prepareStatement(Connection connection, String sql, Object[] parameters)
+    public static PreparedStatement prepareStatement(Connection connection, String sql, Object... parameters)
             throws SQLException {
         PreparedStatement statement = connection.prepareStatement(sql);
         for (int index = 0; index < parameters.length; index++) {
@@ -88,6 +95,7 @@ public record PostgresDatabase(ConnectorContext context) {
         Connection connection = dataSource.getConnection();
         try {
             executeUpdate(connection, "SET TIME ZONE 'UTC'");
+            connection.setNetworkTimeout(Runnable::run, SOCKET_TIMEOUT_MILLIS);
             return connection;
         } catch (SQLException failure) {
             connection.close();
@@ -108,7 +116,7 @@ public record PostgresDatabase(ConnectorContext context) {
         }
         dataSource.setApplicationName(getInstanceName());
         dataSource.setOptions(SESSION_OPTIONS);
-        dataSource.setSocketTimeout(SOCKET_TIMEOUT_SECONDS);
+        dataSource.setSocketTimeout(LOGIN_TIMEOUT_SECONDS);
         dataSource.setTcpKeepAlive(true);
         // Statements are planned anew each time, as tables grow, and their results stay in the text format.
         dataSource.setPrepareThreshold(0);

@@ -53,7 +53,7 @@ final class BlobStore {
     private final Set<Segment> segments = new LinkedHashSet<>();
     private final Map<BlobKind, SegmentWriter> writers = new EnumMap<>(BlobKind.class);
     private GarbageFence fence = GarbageFence.NONE;
-    private long lastSegmentNumber;
+    private long lastSegmentNumber = Segment.FIRST_NUMBER;
     private long liveReservedBytes = MIN_LIVE_RESERVED_BYTES;
 
     /** {@code onDamage} receives each blob that is dropped because it failed its checksum. */

@@ -23,6 +23,9 @@ final class Segment {
     static final String NAME_PREFIX = "blobs-";
     static final String INDEX_SUFFIX = ".index";
 
+    /** Segments with lower numbers are from release 0.1.0, whose checkpoints hold the connectors' passwords in plaintext. */
+    static final long FIRST_NUMBER = 1_000_000_000;
+
     private final BlobKind kind;
     private final long number;
     private final Map<BlobId, Location> liveBlobs = new LinkedHashMap<>();
@@ -108,9 +111,16 @@ final class Segment {
         return oldestBlobMillis < uptimeMillis;
     }
 
-    /** If its blobs expire in order, a segment that the fence is still crossing will empty by itself. */
+    /**
+     * If its blobs expire in order, a segment that the fence is still crossing will empty by itself. A segment that may hold
+     * passwords is rewritten once the fence has passed it, since its checkpoints have been released by then.
+     */
     boolean isWorthCompacting(GarbageFence fence) {
-        return isSealed && isMostlyGarbage() && (!kind.isExpiringInOrder() || newestBlobMillis < fence.uptimeMillis());
+        boolean isBehindFence = newestBlobMillis < fence.uptimeMillis();
+        return isSealed
+                && (kind.isExpiringInOrder()
+                        ? isMostlyGarbage() && isBehindFence
+                        : isMostlyGarbage() || (number < FIRST_NUMBER && isBehindFence));
     }
 
     boolean isSealed() {

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.server.Secrets;
+import dev.lockstep.transport.runtime.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /**
  * The files of a local cluster. Only {@code nodes/ID} belongs to a node, so that directory may be lost or replaced.
@@ -57,8 +59,10 @@ public record ClusterDirectory(Path path) {
 
     /** Creates whatever is missing, and returns a channel whose lock excludes concurrent starts until it is closed. */
     FileChannel createAndLock() throws IOException {
-        Files.createDirectories(path.resolve("run"));
-        Files.createDirectories(path.resolve("logs"));
+        for (String name : List.of("nodes", "run", "logs")) {
+            PrivateFiles.createDirectory(path.resolve(name));
+        }
+        PrivateFiles.restrictAccess(path);
         FileChannel channel =
                 FileChannel.open(path.resolve("run/lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();

@@ -43,7 +43,7 @@ final class DataDirectory implements Closeable {
     private final boolean isDirect;
 
     DataDirectory(Path path) throws IOException {
-        this.path = Files.createDirectories(path).toAbsolutePath();
+        this.path = PrivateFiles.createDirectory(path).toAbsolutePath();
         this.lockChannel = lockDirectory(this.path);
         this.isDirect = probeDirectAccess(getTemporaryPath(LOCK_FILE));
         syncDirectory(requireNonNull(this.path.getParent()));

@@ -1,96 +1,145 @@
 package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
+import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.source.BulkWriter;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.gateway.read.SourceFreshness;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.ReplicationSlotInfo;
 
-/** Replaces the tables' contents, in one transaction, with the source tables as of a new slot's first LSN. */
-record InitialSnapshot(PostgresDatabase database, Connection connection, SourceWriter writer) {
-    private static final int FETCH_ROW_COUNT = 2000;
+/**
+ * Replaces the tables' contents with the source tables as of a new slot's first LSN. The tables are hidden while their
+ * rows are deleted and inserted in parts, and the last transaction reveals them.
+ */
+record InitialSnapshot(
+        PostgresDatabase database,
+        Connection connection,
+        Publication publication,
+        SourceWriter writer,
+        SourceState state) {
+    private static final String REASON = "a snapshot is being copied";
 
-    void copyTables(Publication publication, ReplicationSlots slots, Connection replication) throws SQLException {
-        // A wrong definition fails here, before it leaves a slot behind.
-        for (TableDefinition table : publication.getTables()) {
-            publication.mapColumns(table, publication.findTable(table).oid());
+    private static final String SIZE_QUERY = """
+            SELECT sum(pg_relation_size(oid)), bool_and(relfilenode = pg_relation_filenode(oid)) IS NOT FALSE
+            FROM pg_class WHERE oid = ?::oid OR oid = ANY (?::bigint[]::oid[])""";
+
+    void copyTables(ReplicationSlots slots) throws SQLException {
+        // A wrong definition fails here, before it hides the tables or leaves a slot behind.
+        try {
+            publication.mapTables(publication.fetchDescriptions());
+        } catch (DivergenceException failure) {
+            throw ConnectorException.createPermanent("%s", failure.getMessage());
         }
+        GatewayAccess cluster = database.context().getCluster();
         database.context().reportSnapshotStart();
-        ReplicationSlotInfo slot = createSlot(slots, replication);
-        connection.setAutoCommit(false);
-        executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
-        executeUpdate(
-                connection,
-                "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(Objects.requireNonNull(slot.getSnapshotName())));
-        // TRUNCATE and table rewrites would hide rows from the snapshot.
-        for (TableDefinition table : publication.getTables()) {
-            executeUpdate(
-                    connection, "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.qualifyName(table.name())));
-        }
-        for (TableDefinition table : publication.getTables()) {
-            Publication.PublishedTable source = publication.findTable(table);
-            long fingerprint = publication.mapColumns(table, source.oid()).getFingerprint();
-            TableVersion version = publication.fetchVersion(table, source.oid());
-            if (!version.isCurrent()) {
-                throw ConnectorException.createTransient(
-                        "source table \"%s\" was rewritten before the snapshot could lock it", table.name());
-            }
-            new Positions(writer).putTable(table.name(), source.oid(), fingerprint, version);
-            copyRows(table, source.isPartitioned());
+        long startTimestamp = cluster.gateway().getPublishedTimestamp();
+        long lsn = importSnapshot(slots);
+        List<TableMapping> mappings = lockTables();
+        Positions.computeTableValues(mappings).forEach(writer::putPosition);
+        state.hideTables(REASON, true);
+        writer.commitPart();
+
+        // A small table, such as exchange rates, would join with all rows of a large one at a single timestamp.
+        BulkWriter bulkWriter = new BulkWriter(cluster, writer);
+        mappings.reversed().forEach(mapping -> bulkWriter.clearTable(mapping.table()));
+        for (TableMapping mapping : mappings) {
+            copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), bulkWriter::sendIfFull));
         }
         connection.setAutoCommit(true);
-        new SourceState(database.context(), writer).revealTables();
-        writer.commitTransaction(Positions.LSN, slot.getConsistentPoint().asLong());
+
+        // Queries resolve names and partitions in the current catalog, not in the snapshot's.
+        new CatalogVerifier(database, connection, publication, writer).verifyCatalog(false);
+        state.revealTables();
+        writer.putPosition(Positions.LAST_COMMIT_LSN, 0);
+        writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
+        writer.commitTransaction(Positions.LSN, lsn);
         writer.saveCommitted();
     }
 
-    private ReplicationSlotInfo createSlot(ReplicationSlots slots, Connection replication) throws SQLException {
-        long generation = writer.getSequence();
-        writer.commitTransaction(Positions.SLOT_GENERATION, generation);
-        writer.saveCommitted();
-        slots.dropSlotsBelow(generation);
-        return replication
-                .unwrap(PGConnection.class)
-                .getReplicationAPI()
-                .createReplicationSlot()
-                .logical()
-                .withSlotName(slots.getSlotName(generation))
-                .withOutputPlugin("pgoutput")
-                .make();
+    /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
+    private long importSnapshot(ReplicationSlots slots) throws SQLException {
+        try (Connection replication = database.connectForReplication()) {
+            long generation = writer.getSequence();
+            state.hideTables(REASON, false);
+            writer.putPosition(Positions.SYSTEM_IDENTIFIER, ReplicationSlots.fetchSystemIdentifier(replication));
+            writer.commitTransaction(Positions.SLOT_GENERATION, generation);
+            writer.saveCommitted();
+            slots.dropSlotsBelow(generation);
+            ReplicationSlotInfo slot = replication
+                    .unwrap(PGConnection.class)
+                    .getReplicationAPI()
+                    .createReplicationSlot()
+                    .logical()
+                    .withSlotName(slots.getSlotName(generation))
+                    .withOutputPlugin("pgoutput")
+                    .make();
+            connection.setAutoCommit(false);
+            executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+            executeUpdate(
+                    connection,
+                    "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(Objects.requireNonNull(slot.getSnapshotName())));
+            return slot.getConsistentPoint().asLong();
+        }
     }
 
-    private void copyRows(TableDefinition table, boolean isPartitioned) throws SQLException {
-        TableWriter target = new TableWriter(table, writer);
-        target.truncateTable();
-        String query = "SELECT %s FROM %s%s"
-                .formatted(
-                        table.columns().stream()
-                                .map(column -> SqlText.quoteIdentifier(column.name()))
-                                .collect(Collectors.joining(", ")),
-                        isPartitioned ? "" : "ONLY ",
-                        database.qualifyName(table.name()));
-        try (Statement statement = connection.createStatement()) {
-            statement.setFetchSize(FETCH_ROW_COUNT);
-            ResultSet rows = statement.executeQuery(query);
-            @Nullable String[] row = new String[table.columns().size()];
-            while (rows.next()) {
-                for (int column = 0; column < row.length; column++) {
-                    row[column] = rows.getString(column + 1);
-                }
-                target.insertRow(row);
+    /** Excludes TRUNCATE and rewrites, which would hide rows from the snapshot. Returns the tables by ascending size. */
+    private List<TableMapping> lockTables() throws SQLException {
+        for (TableDefinition table : publication.getTables()) {
+            // Unlike LOCK TABLE, a query needs a privilege on only one column.
+            queryRows(connection, "SELECT FROM %s LIMIT 0".formatted(database.qualifyName(table.name())), _ -> true);
+        }
+        Map<TableMapping, Long> sizesBytes = new HashMap<>();
+        for (TableMapping mapping : publication.mapTables(publication.fetchDescriptions())) {
+            SourceTable source = mapping.source();
+            long sizeBytes = queryRows(
+                            connection,
+                            SIZE_QUERY,
+                            row -> row.getBoolean(2) ? row.getLong(1) : -1,
+                            source.oid(),
+                            source.partitions().stream()
+                                    .mapToLong(SourceTable.Partition::oid)
+                                    .toArray())
+                    .getFirst();
+            if (sizeBytes < 0) {
+                throw DivergenceException.createUnreported(
+                        source.name(), "was rewritten before the snapshot could lock it");
             }
+            sizesBytes.put(mapping, sizeBytes);
+        }
+        return sizesBytes.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The driver holds one row of a COPY at a time. */
+    private void copyRows(TableMapping mapping, TableWriter target) throws SQLException {
+        String columns = TableMapping.listColumnNames(mapping.table()).stream()
+                .map(SqlText::quoteIdentifier)
+                .collect(Collectors.joining(", "));
+        CopyOut copy = connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY (SELECT %s FROM %s) TO STDOUT"
+                        .formatted(columns, database.qualifyName(mapping.table().name())));
+        for (byte[] line; (line = copy.readFromCopy()) != null; ) {
+            target.insertLine(line);
         }
     }
 }

@@ -1,20 +1,14 @@
 package dev.lockstep.connectors.postgres.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.connectors.source.BulkWriter;
+import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
-import dev.lockstep.plan.catalog.CatalogTable;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,22 +16,30 @@ import org.jspecify.annotations.Nullable;
  * manual has the layouts under "Logical Replication Message Formats". Tables are matched by OID, not by name.
  */
 final class PgoutputDecoder {
-    private static final int COMMIT_END_LSN_OFFSET = 9;
-
-    private final SourceWriter writer;
+    private final TransactionSplitter transactions;
+    private final RecentRows recentRows;
+    private final CatalogVerifier catalog;
+    private final HistoryVerifier history;
     private final Map<Integer, ReplicatedTable> tablesByOid = new HashMap<>();
-    private final SetMultimap<String, Long> streamedPartitions = HashMultimap.create();
     private boolean isInTransaction;
+    private int xid;
 
-    /** The table that the previous message described, if any. */
-    private @Nullable ReplicatedTable describedTable;
+    /** What the previous message described. Before a partition's first change, that is the partition. */
+    private @Nullable Relation describedRelation;
 
-    PgoutputDecoder(ConnectorContext context, SourceWriter writer) {
-        this.writer = writer;
-        for (CatalogTable table : context.getRelations(CatalogTable.class)) {
-            tablesByOid.put(
-                    (int) new Positions(writer).getOid(table.name()),
-                    new ReplicatedTable(context.getCluster(), table.definition(), writer));
+    PgoutputDecoder(
+            GatewayAccess cluster,
+            SourceWriter writer,
+            SourceState state,
+            CatalogVerifier catalog,
+            HistoryVerifier history) {
+        this.catalog = catalog;
+        this.history = history;
+        transactions = new TransactionSplitter(writer, state, new BulkWriter(cluster, writer));
+        recentRows = new RecentRows(transactions, writer);
+        for (TableMapping mapping : catalog.getMappings()) {
+            TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
+            tablesByOid.put((int) mapping.source().oid(), new ReplicatedTable(cluster, mapping, target, recentRows));
         }
     }
 
@@ -45,21 +47,13 @@ final class PgoutputDecoder {
         return isInTransaction;
     }
 
-    /** Returns the OIDs that were described directly after a table, as a partition is before its first change. */
-    SetMultimap<String, Long> getStreamedPartitions() {
-        return streamedPartitions;
-    }
-
-    void applyMessage(ByteBuffer message) {
+    void applyMessage(ByteBuffer message) throws SQLException {
         char type = (char) message.get();
-        trackPartitions(type, message);
         switch (type) {
-            case 'B' -> isInTransaction = true;
-            case 'C' -> commitTransaction(message.getLong(message.position() + COMMIT_END_LSN_OFFSET));
-            case 'R' -> applyToTable(message, table -> applyRelation(message, table));
-            case 'I' -> applyToTable(message, table -> table.applyInsert(readTuple(message, table)));
-            case 'D' -> applyToTable(message, table -> table.applyDelete(readTuple(message, table)));
-            case 'U' -> applyToTable(message, table -> applyUpdate(message, table));
+            case 'B' -> beginTransaction(message);
+            case 'C' -> commitTransaction(message);
+            case 'R' -> applyRelation(Relation.readFrom(message));
+            case 'I', 'U', 'D' -> applyChange(type, message);
             case 'T' -> applyTruncate(message);
             case 'O', 'Y' -> {
                 // Origins and type names do not affect rows.
@@ -68,93 +62,63 @@ final class PgoutputDecoder {
         }
     }
 
-    private void trackPartitions(char type, ByteBuffer message) {
-        if (type == 'R') {
-            int oid = message.getInt(message.position());
-            if (describedTable != null && !tablesByOid.containsKey(oid)) {
-                streamedPartitions.put(describedTable.getName(), Integer.toUnsignedLong(oid));
-            }
-            describedTable = tablesByOid.get(oid);
-        } else if (type != 'Y') {
-            describedTable = null;
-        }
+    private void beginTransaction(ByteBuffer message) {
+        history.advanceTo(message.getLong());
+        message.getLong(); // commit time
+        xid = message.getInt();
+        isInTransaction = true;
     }
 
-    private void commitTransaction(long endLsn) {
-        tablesByOid.values().forEach(ReplicatedTable::endTransaction);
-        writer.commitTransaction(Positions.LSN, endLsn);
+    private void commitTransaction(ByteBuffer message) {
+        message.get(); // flags
+        message.getLong(); // start of the commit record
+        long endLsn = message.getLong();
+        long commitTime = message.getLong();
         isInTransaction = false;
-    }
-
-    /** Reads an OID, and ignores the publication's other tables. */
-    private void applyToTable(ByteBuffer message, Consumer<ReplicatedTable> action) {
-        ReplicatedTable table = tablesByOid.get(message.getInt());
-        if (table != null) {
-            action.accept(table);
+        if (history.isVerified()) {
+            catalog.addTransaction(xid);
+            recentRows.endTransaction();
+            transactions.commitTransaction(endLsn, commitTime);
+        } else {
+            history.addRepeatedTransaction(endLsn, commitTime);
         }
     }
 
-    private static void applyUpdate(ByteBuffer message, ReplicatedTable table) {
-        Tuple first = readTuple(message, table);
-        if (message.hasRemaining()) {
-            table.applyUpdate(first, readTuple(message, table));
-        } else {
-            table.applyUpdate(first, first);
+    private void applyRelation(Relation relation) throws SQLException {
+        describedRelation = relation;
+        ReplicatedTable table = tablesByOid.get((int) relation.oid());
+        if (table != null && !table.setRelation(relation)) {
+            catalog.addRelation(table.getName(), relation);
+            catalog.verifyCatalog(false);
+        }
+    }
+
+    /** Ignores the publication's other tables. */
+    private void applyChange(char type, ByteBuffer message) {
+        ReplicatedTable table = tablesByOid.get(message.getInt());
+        if (table != null && describedRelation != null) {
+            catalog.addRelation(table.getName(), describedRelation);
+        }
+        describedRelation = null;
+        if (table != null && history.isVerified()) {
+            Tuple first = table.readTuple(message);
+            switch (type) {
+                case 'I' -> table.applyInsert(first);
+                case 'D' -> table.applyDelete(first);
+                default -> table.applyUpdate(first, message.hasRemaining() ? table.readTuple(message) : first);
+            }
         }
     }
 
     private void applyTruncate(ByteBuffer message) {
+        describedRelation = null;
         int tableCount = message.getInt();
         message.get(); // CASCADE and RESTART IDENTITY
         for (int index = 0; index < tableCount; index++) {
-            applyToTable(message, ReplicatedTable::applyTruncate);
-        }
-    }
-
-    private static void applyRelation(ByteBuffer message, ReplicatedTable table) {
-        readString(message); // schema
-        readString(message); // table
-        boolean isIdentityFull = message.get() == 'f';
-        List<SourceColumn> columns = new ArrayList<>();
-        for (int remainingCount = message.getShort(); remainingCount > 0; remainingCount--) {
-            boolean isKey = (message.get() & 1) != 0;
-            columns.add(new SourceColumn(readString(message), message.getInt(), message.getInt(), isKey));
-        }
-        table.setColumns(columns, !isIdentityFull);
-    }
-
-    /** In a tuple of the kind 'K', NULL stands for every column outside the replica identity. */
-    private static Tuple readTuple(ByteBuffer message, ReplicatedTable table) {
-        boolean isKeyOnly = message.get() == 'K';
-        Tuple tuple = new Tuple(new String[table.getColumnCount()], new BitSet());
-        int sourceColumnCount = message.getShort();
-        for (int sourceIndex = 0; sourceIndex < sourceColumnCount; sourceIndex++) {
-            int column = table.getMapping().getTargetIndex(sourceIndex);
-            byte kind = message.get();
-            int length = kind == 't' ? message.getInt() : 0;
-            if (column != TableMapping.UNMAPPED && kind == 't') {
-                tuple.values()[column] = decodeText(message, length);
-            } else if (column != TableMapping.UNMAPPED && (kind == 'u' || isKeyOnly)) {
-                tuple.missingColumns().set(column);
+            ReplicatedTable table = tablesByOid.get(message.getInt());
+            if (table != null && history.isVerified()) {
+                table.applyTruncate();
             }
-            message.position(message.position() + length);
         }
-        return tuple;
-    }
-
-    private static String readString(ByteBuffer message) {
-        int length = 0;
-        while (message.get(message.position() + length) != 0) {
-            length++;
-        }
-        String text = decodeText(message, length);
-        message.position(message.position() + length + 1);
-        return text;
-    }
-
-    private static String decodeText(ByteBuffer message, int length) {
-        byte[] bytes = new byte[length];
-        message.get(message.position(), bytes);
-        return new String(bytes, UTF_8);
     }
 }

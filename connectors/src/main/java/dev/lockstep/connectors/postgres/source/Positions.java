@@ -1,88 +1,80 @@
 package dev.lockstep.connectors.postgres.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.source.SourceWriter;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.postgresql.replication.LogSequenceNumber;
 
-/** The values that a PostgreSQL source keeps in {@code lockstep.source_positions}. Getters need a saved snapshot. */
-record Positions(SourceWriter writer) {
+/** The values that a PostgreSQL source keeps in {@code lockstep.source_positions}. */
+final class Positions {
+    /** The LSN through which every transaction is applied, or 0 before a snapshot. */
     static final String LSN = "lsn";
+
     static final String SLOT_GENERATION = "slot_generation";
-    private static final String OID_PREFIX = "oid of ";
-    private static final String FINGERPRINT_PREFIX = "fingerprint of ";
-    private static final String STRUCTURE_PREFIX = "structure of ";
-    private static final String COLUMNS_PREFIX = "columns of ";
-    private static final String FILE_PREFIX = "file of ";
-    private static final long NO_LSN = 0;
+    static final String SYSTEM_IDENTIFIER = "system_identifier";
+
+    /** The end LSN and the commit time of the last applied transaction, or 0 after a snapshot. */
+    static final String LAST_COMMIT_LSN = "last_commit_lsn";
+
+    static final String LAST_COMMIT_TIME = "last_commit_time";
+
+    /** What is saved of each {@link SourceTable}. */
+    enum TableValue {
+        OID,
+        FINGERPRINT,
+        STRUCTURE,
+        BINDINGS,
+        COLUMNS,
+        FILE;
+
+        String getPositionName(TableMapping mapping) {
+            return Ascii.toLowerCase(name()) + " of " + mapping.table().name();
+        }
+
+        long computeValue(TableMapping mapping) {
+            SourceTable source = mapping.source();
+            return switch (this) {
+                case OID -> source.oid();
+                case FINGERPRINT -> mapping.computeFingerprint(source.columns());
+                case STRUCTURE ->
+                    hashText(source.describeStructure(source.partitions().size()));
+                case BINDINGS ->
+                    hashText(source.describeBindings(source.labels().size()));
+                case COLUMNS -> hashText(source.columnVersions());
+                case FILE -> source.fileNumber();
+            };
+        }
+    }
+
+    private Positions() {}
 
     static long hashText(String text) {
         return Hashing.sha256().hashString(text, UTF_8).asLong();
     }
 
-    boolean isSnapshotRequired() {
-        return Objects.requireNonNullElse(writer.getPosition(LSN), NO_LSN) == NO_LSN;
+    /** Returns a committed value, or 0 if there is none. */
+    static long getValue(SourceWriter writer, String name) {
+        return requireNonNullElse(writer.getPosition(name), 0L);
     }
 
-    /** Makes every later attempt start with a snapshot, until one is saved. */
-    void requireSnapshot() {
-        writer.commitTransaction(LSN, NO_LSN);
-        writer.saveCommitted();
-    }
-
-    long getLsn() {
-        return getValue(LSN);
-    }
-
-    long getSavedLsn() {
-        return requireNonNull(writer.getSavedPositions().get(LSN));
-    }
-
-    long getSlotGeneration() {
-        return getValue(SLOT_GENERATION);
-    }
-
-    long getOid(String tableName) {
-        return getValue(OID_PREFIX + tableName);
-    }
-
-    long getFingerprint(String tableName) {
-        return getValue(FINGERPRINT_PREFIX + tableName);
-    }
-
-    /** Records which source table the snapshot copied, and its {@link TableMapping#getFingerprint}. */
-    void putTable(String tableName, long oid, long fingerprint, TableVersion version) {
-        writer.putPosition(OID_PREFIX + tableName, oid);
-        writer.putPosition(FINGERPRINT_PREFIX + tableName, fingerprint);
-        writer.putPosition(STRUCTURE_PREFIX + tableName, version.structureHash());
-        writer.putPosition(COLUMNS_PREFIX + tableName, version.columnHash());
-        writer.putPosition(FILE_PREFIX + tableName, version.fileNumber());
-    }
-
-    /**
-     * Moves to a later version of a table, or returns false if rows may have changed unreported on the way. A rewrite
-     * changes values only together with an ALTER of their column, so either one alone is accepted.
-     */
-    boolean advanceVersion(String tableName, TableVersion version) {
-        boolean isAltered = !hasValue(COLUMNS_PREFIX + tableName, version.columnHash());
-        boolean isRewritten = !hasValue(FILE_PREFIX + tableName, version.fileNumber());
-        if (!hasValue(STRUCTURE_PREFIX + tableName, version.structureHash()) || (isAltered && isRewritten)) {
-            return false;
-        } else if (isAltered) {
-            writer.commitTransaction(COLUMNS_PREFIX + tableName, version.columnHash());
-        } else if (isRewritten) {
-            writer.commitTransaction(FILE_PREFIX + tableName, version.fileNumber());
+    /** Returns every {@link TableValue} of the tables, by position name. */
+    static Map<String, Long> computeTableValues(List<TableMapping> mappings) {
+        Map<String, Long> values = new HashMap<>();
+        for (TableMapping mapping : mappings) {
+            for (TableValue value : TableValue.values()) {
+                values.put(value.getPositionName(mapping), value.computeValue(mapping));
+            }
         }
-        return true;
+        return values;
     }
 
-    private boolean hasValue(String name, long value) {
-        return Objects.equals(writer.getPosition(name), value);
-    }
-
-    private long getValue(String name) {
-        return requireNonNull(writer.getPosition(name), name);
+    static String formatLsn(long lsn) {
+        return LogSequenceNumber.valueOf(lsn).asString();
     }
 }

@@ -1,33 +1,30 @@
 package dev.lockstep.connectors.postgres.source;
 
-import com.google.common.collect.ImmutableSetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
-import dev.lockstep.connectors.runtime.IntervalTimer;
-import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
-import java.nio.ByteBuffer;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
+import java.util.Collections;
 
 /**
  * Mirrors tables through logical replication. The position is the log sequence number (LSN) through which every source
- * transaction is applied. Lockstep's copy of it decides where a stream starts, because a crash of PostgreSQL can move
- * the slot backwards. Invariant: the slot's confirmed LSN is at most the saved position.
+ * transaction is applied. Lockstep's copy of it decides which transactions are new, because a crash of PostgreSQL can
+ * move the slot backwards. Invariants: the slot's confirmed LSN is at most the saved position, and the tables are either
+ * hidden or equal to the upstream's at that position.
  */
 public final class PostgresSource implements Connector {
-    private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
-    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-
     private final ConnectorContext context;
     private final PostgresDatabase database;
+
+    /** Doubles at each stall, since a server that decodes a large transaction of other tables sends nothing either. */
+    private Duration stallTimeout = ChangeStream.NETWORK_TIMEOUT;
 
     public PostgresSource(ConnectorContext context) {
         this.context = context;
@@ -36,79 +33,94 @@ public final class PostgresSource implements Connector {
 
     @Override
     public void runAttempt() throws SQLException {
-        try (Connection connection = database.connectExclusively();
-                Connection replication = database.connectForReplication()) {
-            ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
-            Publication publication = new Publication(context, connection);
-            try (SourceWriter writer = SourceWriter.open(context)) {
-                if (new SourceState(context, writer).isSnapshotRequired()
-                        || new Positions(writer).isSnapshotRequired()) {
-                    new InitialSnapshot(database, connection, writer).copyTables(publication, slots, replication);
-                }
-            }
-            try (SourceWriter writer = SourceWriter.open(context)) {
-                Positions positions = new Positions(writer);
-                slots.checkSlot(positions.getSlotGeneration(), positions.getLsn());
-                slots.dropSlotsBelow(positions.getSlotGeneration());
-                publication.checkUnchanged(positions, ImmutableSetMultimap.of());
-                PGReplicationStream stream =
-                        startStream(replication, slots.getSlotName(positions.getSlotGeneration()), positions.getLsn());
-                copyChanges(stream, writer, publication);
+        checkSoleWriter();
+        try (SourceWriter writer = SourceWriter.open(context)) {
+            SourceState state = new SourceState(context, writer);
+            try (Connection connection = database.connectExclusively()) {
+                mirrorTables(connection, writer, state);
+            } catch (DivergenceException divergence) {
+                throw saveDivergence(writer, divergence);
             }
         }
     }
 
     @Override
     public void releaseResources() throws SQLException {
-        try (Connection connection = database.connectExclusively()) {
-            new ReplicationSlots(connection, database.getInstanceName()).dropSlotsBelow(Long.MAX_VALUE);
+        dropSlotsBelow(Long.MAX_VALUE);
+    }
+
+    /** Release 0.1.0 allowed two sources of one table. */
+    private void checkSoleWriter() {
+        Catalog catalog = context.getCluster().gateway().getCachedCatalog();
+        context.checkActive(catalog);
+        for (CatalogConnector other : catalog.getConnectors()) {
+            if (other.id() != context.getDefinition().id()
+                    && !Collections.disjoint(
+                            other.relationIds(), context.getDefinition().relationIds())) {
+                throw ConnectorException.createPermanent(
+                        "source \"%s\" writes the same table; drop one source and run ALTER SOURCE ... RESNAPSHOT on the other",
+                        other.name());
+            }
         }
     }
 
-    private PGReplicationStream startStream(Connection replication, String slotName, long lsn) throws SQLException {
-        return replication
-                .unwrap(PGConnection.class)
-                .getReplicationAPI()
-                .replicationStream()
-                .logical()
-                .withSlotName(slotName)
-                .withSlotOption("proto_version", 1)
-                .withSlotOption("publication_names", SqlText.quoteIdentifier(context.getOption("publication")))
-                .withStartPosition(LogSequenceNumber.valueOf(lsn))
-                .withStatusInterval((int) STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-                .withAutomaticFlush(false)
-                .start();
+    private void mirrorTables(Connection connection, SourceWriter writer, SourceState state) throws SQLException {
+        ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
+        Publication publication = new Publication(context, connection);
+        if (state.isSnapshotRequired() || Positions.getValue(writer, Positions.LSN) == 0) {
+            new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
+        }
+        try (Connection replication = database.connectForReplication()) {
+            checkIdentity(writer, ReplicationSlots.fetchSystemIdentifier(replication));
+            long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
+            long confirmedLsn = slots.fetchConfirmedLsn(generation, Positions.getValue(writer, Positions.LSN));
+            HistoryVerifier history = new HistoryVerifier(
+                    writer, confirmedLsn, Probe.fetchProbe(connection).flushedLsn());
+            slots.dropSlotsBelow(generation);
+            CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
+            catalog.verifyCatalog(false);
+            new ChangeStream(context, connection, writer, catalog, history)
+                    .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
+        }
+        long timeoutSeconds = stallTimeout.toSeconds();
+        stallTimeout = stallTimeout.multipliedBy(2);
+        throw ConnectorException.createTransient(
+                "the upstream has commits, but its walsender has sent nothing for %d s", timeoutSeconds);
     }
 
-    private void copyChanges(PGReplicationStream stream, SourceWriter writer, Publication publication)
-            throws SQLException {
-        Positions positions = new Positions(writer);
-        PgoutputDecoder decoder = new PgoutputDecoder(context, writer);
-        IntervalTimer statusTimer = new IntervalTimer(STATUS_INTERVAL);
-        IntervalTimer checkTimer = new IntervalTimer(CHECK_INTERVAL);
-        while (!Thread.currentThread().isInterrupted()) {
-            // On an empty socket, the driver waits for a millisecond.
-            ByteBuffer message = stream.readPending();
-            if (message != null) {
-                decoder.applyMessage(message);
-            }
-            if (!decoder.isInTransaction() && checkTimer.restartIfElapsed()) {
-                publication.checkUnchanged(positions, decoder.getStreamedPartitions());
-                // Keepalives pass the log of other tables, which the slot would otherwise retain.
-                long receivedLsn = stream.getLastReceiveLSN().asLong();
-                if (message == null && receivedLsn > positions.getLsn()) {
-                    writer.commitTransaction(Positions.LSN, receivedLsn);
-                }
-            }
-            if (message == null || !decoder.isInTransaction()) {
-                writer.sendIfIdle();
-            }
-            if (statusTimer.restartIfElapsed()) {
-                LogSequenceNumber savedLsn = LogSequenceNumber.valueOf(positions.getSavedLsn());
-                stream.setFlushedLSN(savedLsn);
-                stream.setAppliedLSN(savedLsn);
-                context.reportPosition(savedLsn.asString());
-            }
+    private static void checkIdentity(SourceWriter writer, long systemIdentifier) {
+        Long savedIdentifier = writer.getPosition(Positions.SYSTEM_IDENTIFIER);
+        if (savedIdentifier == null) {
+            writer.commitTransaction(Positions.SYSTEM_IDENTIFIER, systemIdentifier);
+        } else if (savedIdentifier != systemIdentifier) {
+            throw DivergenceException.createGap(
+                    "the upstream has system_identifier=%d, but the snapshot came from %d",
+                    systemIdentifier, savedIdentifier);
+        }
+    }
+
+    /** Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. */
+    private ConnectorException saveDivergence(SourceWriter writer, DivergenceException divergence) throws SQLException {
+        writer.discardUnsent();
+        writer.saveCommitted();
+        SourceState state = new SourceState(context, writer);
+        String cause = String.valueOf(divergence.getMessage());
+        ConnectorException failure;
+        if (divergence.needsOperator()) {
+            failure = state.saveGap(cause);
+        } else {
+            state.hideTables(cause, false);
+            writer.commitPart();
+            writer.saveCommitted();
+            failure = ConnectorException.createTransient("%s; taking a new snapshot", cause);
+        }
+        dropSlotsBelow(writer.getSequence());
+        return failure;
+    }
+
+    private void dropSlotsBelow(long generation) throws SQLException {
+        try (Connection connection = database.connectExclusively()) {
+            new ReplicationSlots(connection, database.getInstanceName()).dropSlotsBelow(generation);
         }
     }
 }

@@ -1,97 +1,160 @@
 package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.SetMultimap;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
+import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.CatalogTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.postgresql.PGStatement;
 
-/** Checks in PostgreSQL's catalog that the publication delivers every change of the source's tables. */
-record Publication(ConnectorContext context, Connection connection) {
+/** Reads the source's tables from PostgreSQL's catalog, and checks that the publication can deliver all their changes. */
+final class Publication {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String TABLES_QUERY = loadQuery("source-tables.sql");
+
     /** Row filters and column lists are read through JSON, because the view lacks them before PostgreSQL 15. */
-    private static final String TABLE_QUERY = """
-            SELECT c.oid, c.relkind = 'p'
-            FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
-                JOIN pg_namespace n ON n.nspname = t.schemaname
-                JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
-            WHERE pubname = ? AND t.schemaname = ? AND t.tablename = ?
+    private static final String WITHHELD_COLUMNS_QUERY = """
+            SELECT coalesce((
+                SELECT min(name) FROM unnest(?::text[]) AS name WHERE NOT to_jsonb(t) -> 'attnames' @> to_jsonb(name)), '')
+            FROM pg_publication JOIN pg_publication_tables t USING (pubname)
+            WHERE pubname = ? AND schemaname = ? AND tablename = ?
                 AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND to_jsonb(t) ->> 'rowfilter' IS NULL""";
 
-    private static final String COLUMN_QUERY = """
-            SELECT attname, atttypid, atttypmod, EXISTS (
-                SELECT FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid
-                WHERE i.indrelid = attrelid AND indimmediate AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])
-                    AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)
-            FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''""";
+    /** A partition's own replica identity decides whether a change of the key is logged. */
+    private static final String INCOMPLETE_PARTITIONS_QUERY = """
+            SELECT relname FROM pg_class c
+            WHERE oid = ANY (?::bigint[]::oid[]) AND relkind <> 'p' AND (relkind <> 'r' OR relpersistence <> 'p' OR EXISTS (
+                SELECT FROM pg_index
+                WHERE indrelid = c.oid AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
+                    AND NOT ?::name[] <@ ARRAY(
+                        SELECT attname FROM pg_attribute
+                        WHERE attrelid = c.oid AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]))))""";
 
-    record PublishedTable(long oid, boolean isPartitioned) {}
+    private final Connection connection;
+    private final String name;
+    private final String schema;
+    private final List<TableDefinition> tables;
+    private final String columnsJson;
 
-    List<TableDefinition> getTables() {
-        return context.getRelations(CatalogTable.class).stream()
+    Publication(ConnectorContext context, Connection connection) throws SQLException {
+        this.connection = connection;
+        name = context.getOption("publication");
+        schema = context.getOption("schema");
+        tables = context.getRelations(CatalogTable.class).stream()
                 .map(CatalogTable::definition)
                 .toList();
+        columnsJson = JSON.valueToTree(
+                        tables.stream().collect(Collectors.toMap(TableDefinition::name, TableMapping::listColumnNames)))
+                .toString();
+        // A snapshot may take hours. The query of the tables runs for each batch, so it is planned once, with indexes.
+        queryRows(connection, """
+                SELECT set_config(name, value, false) FROM pg_settings JOIN (VALUES
+                    ('statement_timeout', '0'), ('transaction_timeout', '0'), ('idle_in_transaction_session_timeout', '0'),
+                    ('idle_session_timeout', '0'), ('plan_cache_mode', 'force_generic_plan'), ('jit', 'off'),
+                    ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off')) AS settings(name, value) USING (name)""", _ -> true);
     }
 
-    PublishedTable findTable(TableDefinition table) throws SQLException {
-        String name = context.getOption("publication");
-        String schema = context.getOption("schema");
-        List<PublishedTable> tables = queryRows(
-                connection,
-                TABLE_QUERY,
-                row -> new PublishedTable(row.getLong(1), row.getBoolean(2)),
-                name,
-                schema,
-                table.name());
-        if (tables.isEmpty()) {
-            throw ConnectorException.createPermanent(
-                    "publication \"%s\" must exist and publish every insert, update, delete and truncate of \"%s\".\"%s\"",
-                    name, schema, table.name());
+    List<TableDefinition> getTables() {
+        return tables;
+    }
+
+    /** Returns the JSON of each source table that exists. */
+    List<String> fetchDescriptions() throws SQLException {
+        try (PreparedStatement statement =
+                PostgresDatabase.prepareStatement(connection, TABLES_QUERY, columnsJson, schema, name)) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+            return PostgresDatabase.readRows(statement, row -> row.getString(1));
         }
-        return tables.getFirst();
-    }
-
-    TableMapping mapColumns(TableDefinition table, long oid) throws SQLException {
-        List<SourceColumn> columns = queryRows(
-                connection,
-                COLUMN_QUERY,
-                row -> new SourceColumn(row.getString(1), (int) row.getLong(2), row.getInt(3), row.getBoolean(4)),
-                oid);
-        return new TableMapping(table, columns, true);
-    }
-
-    TableVersion fetchVersion(TableDefinition table, long oid) throws SQLException {
-        return TableVersion.fetchVersion(connection, context.getOption("publication"), table, oid);
     }
 
     /**
-     * Detects the changes that the stream does not announce. An incompatible schema stops the source; rows that may
-     * have changed unreported start a new snapshot.
+     * Returns the mapping of each table.
      *
-     * @param streamedPartitions by table name, the partitions whose changes have arrived, which may be detached again
+     * @throws ConnectorException if a table's columns or key do not match
+     * @throws DivergenceException if the publication does not deliver all changes of a table
      */
-    void checkUnchanged(Positions positions, SetMultimap<String, Long> streamedPartitions) throws SQLException {
-        for (TableDefinition table : getTables()) {
-            PublishedTable source = findTable(table);
-            long oid = source.oid();
-            if (oid != positions.getOid(table.name())) {
-                throw TableMapping.createSchemaError(table, "was replaced after the snapshot");
+    List<TableMapping> mapTables(List<String> descriptions) throws SQLException {
+        Map<String, SourceTable> sources =
+                Maps.uniqueIndex(Lists.transform(descriptions, Publication::parseTable), SourceTable::name);
+        List<TableMapping> mappings = new ArrayList<>();
+        for (TableDefinition table : tables) {
+            SourceTable source = sources.get(table.name());
+            List<String> withheld = queryRows(
+                    connection,
+                    WITHHELD_COLUMNS_QUERY,
+                    row -> row.getString(1),
+                    TableMapping.listColumnNames(table).toArray(String[]::new),
+                    name,
+                    schema,
+                    table.name());
+            if (source == null || withheld.isEmpty()) {
+                throw DivergenceException.createUnreported(
+                        table.name(),
+                        "is not published: publication \"%s\" must exist and publish every insert, update, delete and truncate of \"%s\".\"%s\""
+                                .formatted(name, schema, table.name()));
             }
-            mapColumns(table, oid).checkFingerprint(table, positions);
-            TableVersion version = fetchVersion(table, oid);
-            boolean hasDetachedPartition = source.isPartitioned()
-                    && !Set.copyOf(version.partitionOids()).containsAll(streamedPartitions.get(table.name()));
-            if (hasDetachedPartition || !positions.advanceVersion(table.name(), version)) {
-                positions.requireSnapshot();
-                throw ConnectorException.createTransient(
-                        "source table \"%s\" has changed outside of logical replication; taking a new snapshot",
-                        table.name());
+            mappings.add(new TableMapping(table, source));
+            if (!withheld.getFirst().isEmpty()) {
+                throw DivergenceException.createUnreported(
+                        table.name(),
+                        "has column \"%s\", which publication \"%s\" withholds".formatted(withheld.getFirst(), name));
             }
+            checkDescendants(table, source);
+        }
+        return mappings;
+    }
+
+    private void checkDescendants(TableDefinition table, SourceTable source) throws SQLException {
+        if (source.hasChildren()) {
+            throw DivergenceException.createUnreported(
+                    table.name(),
+                    "has INHERITS children, whose keys and TRUNCATEs are separate; mirror each child as its own table");
+        }
+        List<String> names = queryRows(
+                connection,
+                INCOMPLETE_PARTITIONS_QUERY,
+                row -> row.getString(1),
+                source.partitions().stream()
+                        .mapToLong(SourceTable.Partition::oid)
+                        .toArray(),
+                TableMapping.listKeyNames(table).toArray(String[]::new));
+        if (!names.isEmpty()) {
+            throw DivergenceException.createUnreported(
+                    table.name(),
+                    "has partition \"%s\", which is unlogged or foreign, or whose replica identity lacks a column of the key %s"
+                            .formatted(names.getFirst(), TableMapping.listKeyNames(table)));
+        }
+    }
+
+    private static SourceTable parseTable(String description) {
+        try {
+            return JSON.readValue(description, SourceTable.class);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static String loadQuery(String fileName) {
+        try {
+            return Resources.toString(Resources.getResource(Publication.class, fileName), UTF_8);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 }

@@ -1,154 +1,195 @@
 package dev.lockstep.connectors.postgres.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.GatewayAccess;
-import dev.lockstep.connectors.runtime.SqlText;
-import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.connectors.source.TableScan;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.plan.catalog.TableRetention;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Applies the streamed changes of one table. An update that keeps its key leaves unchanged TOAST values alone. One
- * that changes its key is a delete and an insert, which needs those values: from the old tuple under REPLICA IDENTITY
- * FULL, else from the rows that the open transaction has written, else from the table in Lockstep.
+ * Applies the streamed changes of one table. An update replaces its row, which may have expired here. Only one that keeps
+ * its key, in a table without retention, can leave unchanged TOAST values alone. Any other takes them from the old tuple
+ * under REPLICA IDENTITY FULL, else from the {@link RecentRows}, else from the table in Lockstep.
  */
 final class ReplicatedTable {
-    private static final long MAX_WRITTEN_BYTES = 16 << 20;
-    private static final int VALUE_OVERHEAD_BYTES = 96;
 
     private final GatewayAccess cluster;
+    private final TableMapping mapping;
     private final TableDefinition table;
-    private final SourceWriter writer;
     private final TableWriter target;
-    private @Nullable TableMapping mapping;
+    private final RecentRows recentRows;
 
-    /** The open transaction's rows by key; incomplete once writtenBytes exceeds its limit. */
-    private Map<List<String>, Tuple> writtenRows = new HashMap<>();
+    /** Whether the table has a column that is likely to be TOASTed. Otherwise its rows are not worth keeping. */
+    private final boolean hasTextColumn;
 
-    private long writtenBytes;
+    /** The table's column for each column of the stream, or -1. */
+    private int[] targetColumns = {};
 
-    ReplicatedTable(GatewayAccess cluster, TableDefinition table, SourceWriter writer) {
+    ReplicatedTable(GatewayAccess cluster, TableMapping mapping, TableWriter target, RecentRows recentRows) {
         this.cluster = cluster;
-        this.table = table;
-        this.writer = writer;
-        this.target = new TableWriter(table, writer);
+        this.mapping = mapping;
+        this.table = mapping.table();
+        this.target = target;
+        this.recentRows = recentRows;
+        hasTextColumn = table.hasPrimaryKey()
+                && table.columns().stream().anyMatch(column -> column.type().isText());
     }
 
     String getName() {
         return table.name();
     }
 
-    int getColumnCount() {
-        return table.columns().size();
+    /** Adopts the layout of the following tuples, and returns whether they can be converted. */
+    boolean setRelation(Relation relation) {
+        targetColumns = relation.columns().stream()
+                .map(SourceColumn::name)
+                .mapToInt(TableMapping.listColumnNames(table)::indexOf)
+                .toArray();
+        return mapping.isCompatible(relation);
     }
 
-    TableMapping getMapping() {
-        return requireNonNull(mapping, "a Relation message precedes the table's changes");
-    }
-
-    void setColumns(List<SourceColumn> columns, boolean isKeyKnown) {
-        // The transactions before an incompatible change are still applied.
-        writer.saveCommitted();
-        mapping = new TableMapping(table, columns, isKeyKnown);
-        mapping.checkFingerprint(table, new Positions(writer));
+    /** Reads pgoutput's TupleData with its preceding kind. */
+    Tuple readTuple(ByteBuffer message) {
+        message.get();
+        Tuple tuple = new Tuple(new Object[table.columns().size()], new BitSet());
+        int sourceColumnCount = message.getShort();
+        for (int sourceIndex = 0; sourceIndex < sourceColumnCount; sourceIndex++) {
+            int column = targetColumns[sourceIndex];
+            byte kind = message.get();
+            int length = kind == 't' ? message.getInt() : 0;
+            if (column >= 0 && kind == 't') {
+                byte[] text = new byte[length];
+                message.get(message.position(), text);
+                tuple.values()[column] = text;
+            } else if (column >= 0 && kind == 'u') {
+                tuple.missingColumns().set(column);
+            }
+            message.position(message.position() + length);
+        }
+        return tuple;
     }
 
     void applyInsert(Tuple row) {
-        target.insertRow(row.values());
-        if (table.hasPrimaryKey()) {
-            recordRow(getKey(row), row);
-        }
+        target.insertRow(row);
+        recordRow(row);
     }
 
     /** If PostgreSQL sent no old tuple, oldRow is newRow. */
     void applyUpdate(Tuple oldRow, Tuple newRow) {
-        List<String> oldKey = getKey(oldRow);
+        checkKey(oldRow);
         newRow.fillFrom(oldRow);
-        List<String> newKey = getKey(newRow);
-        Tuple writtenRow = writtenRows.get(oldKey);
-        if (writtenRow != null && writtenBytes <= MAX_WRITTEN_BYTES) {
-            newRow.fillFrom(writtenRow);
+        boolean hasNewKey = false;
+        for (int column : table.primaryKey()) {
+            hasNewKey |= !Objects.deepEquals(oldRow.values()[column], newRow.values()[column]);
         }
-        if (newKey.equals(oldKey)) {
-            target.updateRow(newRow.values(), newRow.missingColumns());
+        TableRetention retention = newRow.isComplete()
+                ? null
+                : cluster.gateway().getCachedCatalog().getTable(table.id()).retention();
+        if (!newRow.isComplete() && !hasNewKey && retention == null) {
+            target.updateRow(newRow);
+            fillFromRecentRow(oldRow, newRow);
+            recordRow(newRow);
+        } else if (retention != null && hasExpired(newRow, retention)) {
+            target.deleteRow(oldRow);
+            fillFromRecentRow(oldRow, newRow);
+            recordRow(newRow);
         } else {
-            if (!newRow.isComplete()) {
-                newRow.fillFrom(readSavedRow(oldKey));
+            fillFromRecentRow(oldRow, newRow);
+            fillFromSavedRow(oldRow, newRow);
+            if (hasNewKey) {
+                target.deleteRow(oldRow);
             }
-            target.deleteRow(oldRow.values());
-            target.insertRow(newRow.values());
+            applyInsert(newRow);
         }
-        recordRow(newKey, newRow);
     }
 
     void applyDelete(Tuple oldRow) {
-        writtenRows.remove(getKey(oldRow));
-        target.deleteRow(oldRow.values());
+        checkKey(oldRow);
+        target.deleteRow(oldRow);
     }
 
     void applyTruncate() {
         target.truncateTable();
     }
 
-    void endTransaction() {
-        if (writtenBytes > 0) {
-            writtenRows = new HashMap<>();
-            writtenBytes = 0;
-        }
-    }
-
-    private List<String> getKey(Tuple row) {
+    private void checkKey(Tuple oldRow) {
         if (!table.hasPrimaryKey()) {
-            writer.saveCommitted();
-            throw TableMapping.createSchemaError(
-                    table, "has an UPDATE or DELETE, which needs a primary key in Lockstep");
+            throw DivergenceException.createGap(
+                    "source table \"%s\" has an UPDATE or DELETE, which needs a primary key in Lockstep", table.name());
         }
-        String[] key = new String[table.primaryKey().size()];
-        for (int index = 0; index < key.length; index++) {
-            key[index] = requireNonNull(row.values()[table.primaryKey().get(index)], "PostgreSQL sent no key");
-        }
-        return List.of(key);
-    }
-
-    private void recordRow(List<String> key, Tuple row) {
-        for (String value : row.values()) {
-            writtenBytes += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length());
-        }
-        if (writtenBytes <= MAX_WRITTEN_BYTES) {
-            writtenRows.put(key, row);
+        for (int column : table.primaryKey()) {
+            if (oldRow.values()[column] == null) {
+                throw DivergenceException.createUnreported(
+                        table.name(), "has a change that was logged without its key");
+            }
         }
     }
 
-    /** If another attempt has moved the table on, this attempt's transaction conflicts whatever is read here. */
-    private Tuple readSavedRow(List<String> key) {
-        writer.saveCommitted();
-        if (writtenBytes > MAX_WRITTEN_BYTES) {
-            throw ConnectorException.createPermanent(
-                    "a transaction of over %d bytes changes a key of table \"%s\" but not its TOAST values;"
-                            + " set REPLICA IDENTITY FULL and create the source again",
-                    MAX_WRITTEN_BYTES, table.name());
+    private boolean hasExpired(Tuple row, TableRetention retention) {
+        long timeMicros = target.convertValue(row, retention.columnIndex());
+        long cutoffMillis =
+                cluster.gateway().getPublishedTimestamp() - retention.period().toMillis();
+        return Words.isInline(timeMicros) && timeMicros <= TimeUnit.MILLISECONDS.toMicros(cutoffMillis);
+    }
+
+    private List<Object> getKey(Tuple row) {
+        List<Object> key = new ArrayList<>(List.of(table.id()));
+        table.primaryKey().forEach(column -> key.add(ByteBuffer.wrap((byte[]) requireNonNull(row.values()[column]))));
+        return key;
+    }
+
+    private void recordRow(Tuple row) {
+        if (hasTextColumn) {
+            recentRows.putRow(getKey(row), row);
         }
-        StringJoiner predicate = new StringJoiner(" AND ");
-        for (int index = 0; index < key.size(); index++) {
-            String name = table.columns().get(table.primaryKey().get(index)).name();
-            predicate.add(SqlText.quoteIdentifier(name) + " = " + SqlText.quoteLiteral(key.get(index)));
+    }
+
+    private void fillFromRecentRow(Tuple oldRow, Tuple newRow) {
+        Tuple recentRow = newRow.isComplete() ? null : recentRows.findRow(getKey(oldRow));
+        if (recentRow != null) {
+            newRow.fillFrom(recentRow);
         }
-        Tuple row = new Tuple(new String[getColumnCount()], new BitSet());
-        row.missingColumns().set(0, getColumnCount());
-        cluster.readRows(
-                "SELECT * FROM %s WHERE %s".formatted(SqlText.quoteIdentifier(table.name()), predicate),
-                values -> row.fillFrom(new Tuple(values, new BitSet())));
-        if (!row.isComplete()) {
-            throw ConnectorException.createPermanent(
-                    "table \"%s\" lacks the row with key=%s, whose key the source has changed", table.name(), key);
+    }
+
+    /** If another attempt has changed the table, this attempt's transaction conflicts whatever is read here. */
+    private void fillFromSavedRow(Tuple oldRow, Tuple newRow) {
+        if (newRow.isComplete()) {
+            return;
         }
-        return row;
+        if (!hasTextColumn) {
+            recentRows.skipRow();
+        }
+        recentRows.saveEvictedRows();
+        List<Integer> columns = newRow.missingColumns().stream().boxed().toList();
+        TableScan scan = new TableScan(cluster, table, target.formatKeyPredicate(oldRow), columns);
+        Batch rows = scan.fetchBatch();
+        if (rows == null) {
+            throw DivergenceException.createUnreported(
+                    table.name(),
+                    "has updated a row that has expired here, without its TOAST values; REPLICA IDENTITY FULL sends them");
+        }
+        for (int index = 0; index < columns.size(); index++) {
+            long word = rows.getColumn(index)[0];
+            newRow.values()[columns.get(index)] = Words.isNullOrError(word)
+                    ? ErrorCode.UNREPRESENTABLE_SOURCE_VALUE
+                    : TextOutput.format(
+                                    word,
+                                    table.columns().get(columns.get(index)).type(),
+                                    scan.getPool())
+                            .getBytes(UTF_8);
+        }
+        newRow.missingColumns().clear();
     }
 }

@@ -2,13 +2,11 @@ package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
-import dev.lockstep.connectors.runtime.ConnectorException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * A source's slots. Each attempt at the snapshot has a slot of its own, named by the sequence number of the transaction
@@ -24,19 +22,24 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return instanceName + "_" + generation;
     }
 
-    /** Throws unless the slot still has every transaction after lsn; PostgreSQL would silently start later. */
-    void checkSlot(long generation, long lsn) throws SQLException {
+    static long fetchSystemIdentifier(Connection replication) throws SQLException {
+        return queryRows(replication, "IDENTIFY_SYSTEM", row -> Long.parseUnsignedLong(row.getString(1)))
+                .getFirst();
+    }
+
+    /** Returns the slot's confirmed LSN. Throws unless it has every transaction after lsn; PostgreSQL would start later. */
+    long fetchConfirmedLsn(long generation, long lsn) throws SQLException {
         String name = getSlotName(generation);
-        List<LogSequenceNumber> confirmed = queryRows(
-                connection,
-                "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?",
-                row -> LogSequenceNumber.valueOf(row.getString(1)),
-                name);
-        if (confirmed.isEmpty() || confirmed.getFirst().asLong() > lsn) {
-            throw ConnectorException.createPermanent(
-                    "replication slot \"%s\" was dropped or advanced past lsn=%s; create the source again",
-                    name, LogSequenceNumber.valueOf(lsn).asString());
+        List<Long> confirmedLsns = queryRows(connection, """
+                SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots s
+                WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost' AND restart_lsn IS NOT NULL
+                    AND to_jsonb(s) ->> 'invalidation_reason' IS NULL""", row -> row.getLong(1), name);
+        if (confirmedLsns.isEmpty() || confirmedLsns.getFirst() > lsn) {
+            throw DivergenceException.createGap(
+                    "replication slot \"%s\" was dropped, invalidated or advanced past lsn=%s",
+                    name, Positions.formatLsn(lsn));
         }
+        return confirmedLsns.getFirst();
     }
 
     /** Retries while a terminated session has not released its slot yet. */

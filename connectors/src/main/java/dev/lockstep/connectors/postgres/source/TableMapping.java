@@ -1,75 +1,91 @@
 package dev.lockstep.connectors.postgres.source;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.TableDefinition;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
-/** Matches a table's columns with a source table's by name. The source table may have more. */
-final class TableMapping {
-    static final int UNMAPPED = -1;
-
-    private final int[] targetIndexes;
-    private final long fingerprint;
-
-    /**
-     * Throws unless the source has every column, with a convertible type, and identifies rows by the table's key.
-     *
-     * @param isKeyKnown false under REPLICA IDENTITY FULL, with which pgoutput marks every column as a key
-     */
-    TableMapping(TableDefinition table, List<SourceColumn> sourceColumns, boolean isKeyKnown) {
-        long keyColumnCount = sourceColumns.stream().filter(SourceColumn::isKey).count();
-        if (isKeyKnown
-                && table.hasPrimaryKey()
-                && keyColumnCount > table.primaryKey().size()) {
+/** A table and the source table whose columns it copies by name. The source table may have more. */
+record TableMapping(TableDefinition table, SourceTable source) {
+    /** Throws unless the source has every column, with a convertible type, and identifies rows by the table's key. */
+    TableMapping {
+        List<String> keyNames = listKeyNames(table);
+        if (table.hasPrimaryKey()
+                && source.columns().stream().filter(SourceColumn::isKey).count() > keyNames.size()) {
             throw createSchemaError(table, "has more key columns than the table in Lockstep");
         }
-        targetIndexes = new int[sourceColumns.size()];
-        Arrays.fill(targetIndexes, UNMAPPED);
-        List<String> sourceNames =
-                sourceColumns.stream().map(SourceColumn::name).toList();
-        StringJoiner representations = new StringJoiner(",");
-        for (int index = 0; index < table.columns().size(); index++) {
-            Column column = table.columns().get(index);
-            int sourceIndex = sourceNames.indexOf(column.name());
-            if (sourceIndex < 0) {
-                throw createSchemaError(table, "has no published column \"%s\"".formatted(column.name()));
-            }
-            SourceColumn source = sourceColumns.get(sourceIndex);
-            if (!source.isConvertibleTo(column.type())) {
+        for (Column column : table.columns()) {
+            SourceColumn sourceColumn = findColumn(source.columns(), column.name())
+                    .orElseThrow(
+                            () -> createSchemaError(table, "has no published column \"%s\"".formatted(column.name())));
+            if (!sourceColumn.baseType().isConvertibleTo(column.type())) {
                 throw createSchemaError(
                         table,
                         "has values in column \"%s\" that %s cannot hold".formatted(column.name(), column.type()));
             }
-            if (table.primaryKey().contains(index) && !source.isKey()) {
+            if (keyNames.contains(column.name()) && !sourceColumn.isKey()) {
                 throw createSchemaError(table, "lacks \"%s\" in its replica identity".formatted(column.name()));
             }
-            targetIndexes[sourceIndex] = index;
-            representations.add(source.describeRepresentation());
         }
-        fingerprint = Positions.hashText(representations.toString());
     }
 
     static ConnectorException createSchemaError(TableDefinition table, String problem) {
         return ConnectorException.createPermanent("incompatible schema: source table \"%s\" %s", table.name(), problem);
     }
 
-    /** Returns the table's column for a source column, or {@link #UNMAPPED}. */
-    int getTargetIndex(int sourceIndex) {
-        return targetIndexes[sourceIndex];
+    static List<String> listColumnNames(TableDefinition table) {
+        return table.columns().stream().map(Column::name).toList();
     }
 
-    /** Replication does not send the values that a change of type rewrites. */
-    void checkFingerprint(TableDefinition table, Positions positions) {
-        if (fingerprint != positions.getFingerprint(table.name())) {
-            throw createSchemaError(table, "has changed the type of a column since the snapshot");
+    static List<String> listKeyNames(TableDefinition table) {
+        return table.primaryKey().stream().map(listColumnNames(table)::get).toList();
+    }
+
+    /** Returns the source's base type of each of the table's columns. */
+    List<SourceType> listBaseTypes() {
+        return listColumnNames(table).stream()
+                .map(name -> findColumn(source.columns(), name).orElseThrow().baseType())
+                .toList();
+    }
+
+    /** Returns a hash of the types that the copied columns have among sourceColumns. */
+    long computeFingerprint(List<SourceColumn> sourceColumns) {
+        return Positions.hashText(listColumnNames(table).stream()
+                .map(name -> findColumn(sourceColumns, name)
+                        .map(column -> column.type().describeRepresentation())
+                        .orElse(""))
+                .collect(Collectors.joining(",")));
+    }
+
+    /**
+     * Returns whether changes that were logged under a relation's description mean the same under this mapping. They do
+     * not if a column was renamed or retyped, the replica identity changed, or a partition was detached meanwhile.
+     */
+    boolean isCompatible(Relation relation) {
+        List<String> keyNames = relation.columns().stream()
+                .filter(SourceColumn::isKey)
+                .map(SourceColumn::name)
+                .toList();
+        if (!keyNames.isEmpty() && !keyNames.containsAll(listKeyNames(table))) {
+            return false;
         }
+        if (relation.oid() != source.oid()) {
+            return source.partitions().stream().anyMatch(partition -> partition.oid() == relation.oid());
+        }
+        List<String> loggedNames = new ArrayList<>(Lists.transform(relation.columns(), SourceColumn::name));
+        List<String> currentNames = new ArrayList<>(Lists.transform(source.columns(), SourceColumn::name));
+        loggedNames.retainAll(currentNames);
+        currentNames.retainAll(loggedNames);
+        return computeFingerprint(relation.columns()) == computeFingerprint(source.columns())
+                && listColumnNames(table).stream()
+                        .allMatch(name -> loggedNames.indexOf(name) == currentNames.indexOf(name));
     }
 
-    /** Returns a hash of the mapped source columns' types. */
-    long getFingerprint() {
-        return fingerprint;
+    private static Optional<SourceColumn> findColumn(List<SourceColumn> columns, String name) {
+        return columns.stream().filter(column -> column.name().equals(name)).findFirst();
     }
 }

@@ -1,72 +1,150 @@
 package dev.lockstep.connectors.postgres.source;
 
-import dev.lockstep.change.ChangeDraft;
-import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
-import dev.lockstep.connectors.runtime.ConnectorException;
-import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.change.ValueChecker;
+import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.text.TextInput;
-import java.util.BitSet;
+import dev.lockstep.expression.text.TextOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** Adds changes of one table to the open transaction. A row is each column's value in PostgreSQL's text format. */
+/** Converts the rows of one source table, and adds their changes to the open transaction. */
 final class TableWriter {
+    private static final long ERROR_WORD = Words.fromError(ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
+
     private final TableDefinition table;
-    private final SourceWriter writer;
-    private final ChangeDraft draft;
+    private final ChangeSegmentBuilder builder;
+    private final Runnable changeListener;
+    private final List<SourceType> sourceTypes;
+    private final ValueChecker[] checkers;
+    private final ChangeShape insertShape;
+    private final long[] words;
+    private @Nullable ChangeShape deleteShape;
+    private @Nullable ChangeShape updateShape;
 
-    TableWriter(TableDefinition table, SourceWriter writer) {
-        this.table = table;
-        this.writer = writer;
-        this.draft = new ChangeDraft(table, writer.getBuilder());
+    /** {@code changeListener} runs after each change. */
+    TableWriter(TableMapping mapping, ChangeSegmentBuilder builder, Runnable changeListener) {
+        this.table = mapping.table();
+        this.builder = builder;
+        this.changeListener = changeListener;
+        sourceTypes = mapping.listBaseTypes();
+        words = new long[table.columns().size()];
+        checkers = new ValueChecker[words.length];
+        Arrays.setAll(checkers, column -> new ValueChecker(table, column));
+        insertShape = ChangeShape.forInsert(table);
     }
 
-    void insertRow(@Nullable String[] row) {
-        for (int column = 0; column < row.length; column++) {
-            putValue(Role.VALUE, column, row[column]);
+    /** Inserts a line of COPY's text format, which it unescapes in place. */
+    void insertLine(byte[] line) {
+        int position = 0;
+        for (int column = 0; column < words.length; column++, position++) {
+            int start = position;
+            int end = position;
+            boolean isNull = line[start] == '\\' && line[start + 1] == 'N';
+            for (; line[position] != '\t' && line[position] != '\n'; position++) {
+                line[end++] = line[position] == '\\' ? unescapeByte(line[++position]) : line[position];
+            }
+            words[column] = parseValue(column, isNull ? null : line, start, end - start);
         }
-        draft.appendInsert();
-        writer.sendIfFull();
+        addChange(insertShape);
     }
 
-    /** Sets all columns but unchangedColumns in the row with the same key. */
-    void updateRow(@Nullable String[] row, BitSet unchangedColumns) {
-        for (int column = 0; column < row.length; column++) {
-            if (!unchangedColumns.get(column)) {
-                putValue(table.primaryKey().contains(column) ? Role.KEY : Role.VALUE, column, row[column]);
+    /** Inserts a complete row, or replaces the one with its key. */
+    void insertRow(Tuple row) {
+        Arrays.setAll(words, column -> convertValue(row, column));
+        addChange(insertShape);
+    }
+
+    /** Sets the columns that row has, in the row with its key. */
+    void updateRow(Tuple row) {
+        int index = putKey(row);
+        List<Integer> columns = new ArrayList<>();
+        for (int column = 0; column < words.length; column++) {
+            if (!row.missingColumns().get(column) && !table.primaryKey().contains(column)) {
+                columns.add(column);
+                words[index++] = convertValue(row, column);
             }
         }
-        draft.appendUpdate();
-        writer.sendIfFull();
+        if (updateShape == null || !updateShape.getSetColumns().equals(columns)) {
+            updateShape = ChangeShape.forUpdate(table, columns, List.of());
+        }
+        addChange(updateShape);
     }
 
-    void deleteRow(@Nullable String[] row) {
-        table.primaryKey().forEach(column -> putValue(Role.KEY, column, row[column]));
-        draft.appendDelete();
-        writer.sendIfFull();
+    void deleteRow(Tuple row) {
+        if (deleteShape == null) {
+            deleteShape = ChangeShape.forDelete(table);
+        }
+        putKey(row);
+        addChange(deleteShape);
     }
 
     void truncateTable() {
-        writer.getBuilder().addChange(ChangeShape.forDeleteWhere(table, Expressions.TRUE));
-        writer.sendIfFull();
+        addChange(ChangeShape.forDeleteWhere(table, Expressions.TRUE));
     }
 
-    private void putValue(Role role, int columnIndex, @Nullable String text) {
-        Column column = table.columns().get(columnIndex);
-        long word;
-        try {
-            word = text == null
-                    ? Words.NULL
-                    : TextInput.parse(text, column.type(), writer.getBuilder().getPool());
-        } catch (LockstepException failure) {
-            throw ConnectorException.createPermanent(
-                    "column \"%s\" of table \"%s\": %s", column.name(), table.name(), failure.getMessage());
+    /** Returns a value as a word of the builder's pool. */
+    long convertValue(Tuple row, int column) {
+        return switch (row.values()[column]) {
+            case null -> parseValue(column, null, 0, 0);
+            case byte[] text -> parseValue(column, text, 0, text.length);
+            default -> ERROR_WORD;
+        };
+    }
+
+    /** Returns a SQL predicate that selects the row with the same key. */
+    String formatKeyPredicate(Tuple row) {
+        StringJoiner predicate = new StringJoiner(" AND ");
+        for (int index : table.primaryKey()) {
+            Column column = table.columns().get(index);
+            String text = TextOutput.format(convertValue(row, index), column.type(), builder.getPool());
+            predicate.add(SqlText.quoteIdentifier(column.name()) + " = " + SqlText.quoteLiteral(text));
         }
-        draft.putWord(role, columnIndex, word);
+        return predicate.toString();
+    }
+
+    private int putKey(Tuple row) {
+        int index = 0;
+        for (int column : table.primaryKey()) {
+            words[index++] = convertValue(row, column);
+        }
+        return index;
+    }
+
+    private void addChange(ChangeShape shape) {
+        builder.addChange(shape, words);
+        changeListener.run();
+    }
+
+    /** A value that its column cannot hold becomes an error, except in a key, where it would identify no row. */
+    private long parseValue(int columnIndex, byte @Nullable [] text, int offset, int length) {
+        Column column = table.columns().get(columnIndex);
+        try {
+            long word = text == null
+                    ? Words.NULL
+                    : sourceTypes.get(columnIndex).parseValue(text, offset, length, column.type(), builder.getPool());
+            checkers[columnIndex].checkWord(word, false, builder.getPool());
+            return word;
+        } catch (LockstepException failure) {
+            if (table.primaryKey().contains(columnIndex)) {
+                throw DivergenceException.createGap(
+                        "key column \"%s\" of table \"%s\": %s", column.name(), table.name(), failure.getMessage());
+            }
+            return ERROR_WORD;
+        }
+    }
+
+    private static byte unescapeByte(byte escaped) {
+        int index = "bfnrtv".indexOf(escaped);
+        return index < 0 ? escaped : (byte) "\b\f\n\r\t\013".charAt(index);
     }
 }

@@ -1,0 +1,214 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.postgres.source.Positions.TableValue;
+import dev.lockstep.connectors.runtime.IntervalTimer;
+import dev.lockstep.connectors.source.SourceWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the changes of rows that logical replication does not report. Invariant: a transaction is sent only after the
+ * catalog, read once that transaction was visible, has shown no such change. A mirror therefore never has a later
+ * transaction without an earlier, unreported one.
+ */
+final class CatalogVerifier {
+    /**
+     * A commit is logged before it is visible. The wait is bounded because it would never end if the upstream counted
+     * this source as a synchronous standby.
+     */
+    private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(1);
+
+    /** How long the stream may take to deliver the first row of an attached partition. */
+    private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(1);
+
+    private final PostgresDatabase database;
+    private final Connection connection;
+    private final Publication publication;
+    private final SourceWriter writer;
+
+    /** What has arrived since the last verification. */
+    private final Set<Integer> xids = new HashSet<>();
+
+    private final SetMultimap<String, Relation> relationsByTableName = HashMultimap.create();
+
+    /** Verified table values that await the end of the open transaction. */
+    private Map<String, Long> uncommittedValues = Map.of();
+
+    private List<TableMapping> mappings = List.of();
+    private List<String> verifiedDescriptions = List.of();
+    private @Nullable Probe verifiedProbe;
+    private @Nullable IntervalTimer partitionTimer;
+    private long verifiedSequence;
+
+    CatalogVerifier(PostgresDatabase database, Connection connection, Publication publication, SourceWriter writer) {
+        this.database = database;
+        this.connection = connection;
+        this.publication = publication;
+        this.writer = writer;
+    }
+
+    /** Returns the tables as of the last verification. */
+    List<TableMapping> getMappings() {
+        return mappings;
+    }
+
+    void addTransaction(int xid) {
+        xids.add(xid);
+    }
+
+    /** Notes the description of a table, or of one of its partitions, under which changes have arrived. */
+    void addRelation(String tableName, Relation relation) {
+        relationsByTableName.put(tableName, relation);
+    }
+
+    /**
+     * Verifies the committed transactions. Returns false if that needs more of the stream and canWait allows it.
+     *
+     * @throws DivergenceException if rows may have changed unreported
+     * @throws ConnectorException if a table has become incompatible
+     */
+    boolean verifyCatalog(boolean canWait) throws SQLException {
+        if (verifiedSequence == writer.getSequence() && relationsByTableName.isEmpty()) {
+            return true;
+        }
+        Probe probe = awaitVisibility();
+        List<String> descriptions =
+                probe.hasCommitsSince(verifiedProbe) ? publication.fetchDescriptions() : verifiedDescriptions;
+        if (mappings.isEmpty() || !descriptions.equals(verifiedDescriptions)) {
+            List<TableMapping> newMappings = publication.mapTables(descriptions);
+            for (TableMapping mapping : newMappings) {
+                checkColumns(mapping);
+                if (!checkPartitions(mapping, canWait)) {
+                    return false;
+                }
+            }
+            mappings = newMappings;
+            uncommittedValues = Positions.computeTableValues(mappings);
+        }
+        for (TableMapping mapping : mappings) {
+            if (!relationsByTableName.get(mapping.table().name()).stream().allMatch(mapping::isCompatible)) {
+                throw createFailure(
+                        mapping, "was written while it had other columns, partitions or another replica identity");
+            }
+        }
+        xids.clear();
+        relationsByTableName.clear();
+        partitionTimer = null;
+        verifiedDescriptions = descriptions;
+        verifiedProbe = probe;
+        verifiedSequence = writer.getSequence();
+        return true;
+    }
+
+    /** Commits the values that harmless statements have changed. No transaction may be open. */
+    void commitTableValues() {
+        Map<String, Long> values = uncommittedValues;
+        values.forEach((name, value) -> {
+            if (!value.equals(writer.getPosition(name))) {
+                writer.commitTransaction(name, value);
+            }
+        });
+        // A commit that fills the segment verifies again.
+        uncommittedValues = uncommittedValues.equals(values) ? Map.of() : uncommittedValues;
+    }
+
+    private Probe awaitVisibility() throws SQLException {
+        IntervalTimer timer = new IntervalTimer(VISIBILITY_TIMEOUT);
+        while (true) {
+            Probe probe = Probe.fetchProbe(connection);
+            if (probe.areVisible(xids) || timer.restartIfElapsed()) {
+                return probe;
+            }
+            LockSupport.parkNanos(VISIBILITY_POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private void checkColumns(TableMapping mapping) {
+        if (hasChanged(TableValue.OID, mapping) || hasChanged(TableValue.FINGERPRINT, mapping)) {
+            throw TableMapping.createSchemaError(
+                    mapping.table(),
+                    (hasChanged(TableValue.OID, mapping) ? "was replaced" : "has changed the type of a column")
+                            + " since the snapshot; to continue, run ALTER SOURCE ... RESNAPSHOT");
+        }
+        // A rewrite changes values only together with an ALTER of their column, so either one alone is harmless.
+        if (hasChanged(TableValue.COLUMNS, mapping) && hasChanged(TableValue.FILE, mapping)) {
+            throw createFailure(mapping, "was rewritten");
+        }
+        SourceTable source = mapping.source();
+        Long bindingsHash = getVerifiedValue(TableValue.BINDINGS, mapping);
+        if (bindingsHash == null) {
+            List<SourceType> types = mapping.listBaseTypes();
+            if (IntStream.range(0, types.size())
+                    .anyMatch(index -> types.get(index)
+                            .needsCast(mapping.table().columns().get(index).type()))) {
+                throw createFailure(mapping, "has char(n) or real values that release 0.1.0 has copied incorrectly");
+            }
+        } else if (findPrefixLength(source.labels().size(), source::describeBindings, bindingsHash) < 0) {
+            throw createFailure(mapping, "has a renamed column or enum label or an altered type, or was detached");
+        }
+    }
+
+    private boolean checkPartitions(TableMapping mapping, boolean canWait) throws SQLException {
+        List<SourceTable.Partition> partitions = mapping.source().partitions();
+        int knownCount = findPrefixLength(
+                partitions.size(),
+                mapping.source()::describeStructure,
+                requireNonNull(getVerifiedValue(TableValue.STRUCTURE, mapping)));
+        if (knownCount < 0) {
+            throw createFailure(
+                    mapping, "has a replaced column or a removed or rewritten partition, or has left its publication");
+        }
+        if (new NewPartitions(
+                        connection,
+                        database.qualifyName(mapping.table().name()),
+                        partitions.subList(knownCount, partitions.size()))
+                .wereEmpty(xids)) {
+            return true;
+        }
+        partitionTimer = requireNonNullElse(partitionTimer, new IntervalTimer(PARTITION_TIMEOUT));
+        if (!canWait || partitionTimer.restartIfElapsed()) {
+            throw createFailure(mapping, "has a partition that may have had rows before it was attached");
+        }
+        return false;
+    }
+
+    /** Returns the length of the prefix whose description has expectedHash, or -1 if the list has not merely grown. */
+    private static int findPrefixLength(int maxLength, IntFunction<String> describer, long expectedHash) {
+        int length = maxLength;
+        while (length >= 0 && Positions.hashText(describer.apply(length)) != expectedHash) {
+            length--;
+        }
+        return length;
+    }
+
+    private boolean hasChanged(TableValue value, TableMapping mapping) {
+        return !Objects.equals(getVerifiedValue(value, mapping), value.computeValue(mapping));
+    }
+
+    private @Nullable Long getVerifiedValue(TableValue value, TableMapping mapping) {
+        String name = value.getPositionName(mapping);
+        return uncommittedValues.isEmpty() ? writer.getPosition(name) : uncommittedValues.get(name);
+    }
+
+    private static DivergenceException createFailure(TableMapping mapping, String change) {
+        return DivergenceException.createUnreported(mapping.table().name(), change);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.IntervalTimer;
+import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.source.SourceState;
+import dev.lockstep.connectors.source.SourceWriter;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/** Reads a replication slot, sends the verified transactions, and measures how far they are behind the upstream. */
+final class ChangeStream {
+    /** How long a server may be silent before the attempt ends. */
+    static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration IDLE_POSITION_INTERVAL = Duration.ofSeconds(1);
+    private static final int WAL_PAGE_BYTES = 8192;
+    private static final int MAX_PROBE_COUNT = 10_000;
+
+    /** Bounds the share of time in which the upstream runs the catalog query, unless segments fill up. */
+    private static final int IDLE_TO_VERIFICATION_RATIO = 3;
+
+    private final ConnectorContext context;
+    private final Connection connection;
+    private final SourceWriter writer;
+    private final CatalogVerifier catalog;
+    private final HistoryVerifier history;
+    private final PgoutputDecoder decoder;
+    private final IntervalTimer idlePositionTimer = new IntervalTimer(IDLE_POSITION_INTERVAL);
+
+    /** The source is current as of a timestamp once the stream has reached the LSN. */
+    private final NavigableMap<Long, Long> timestampsByLsn = new TreeMap<>();
+
+    /** A probe that covers the upstream's latest commit. */
+    private @Nullable Probe commitProbe;
+
+    private long receivedLsn;
+    private long nextSendNanos = System.nanoTime();
+
+    ChangeStream(
+            ConnectorContext context,
+            Connection connection,
+            SourceWriter writer,
+            CatalogVerifier catalog,
+            HistoryVerifier history) {
+        this.context = context;
+        this.connection = connection;
+        this.writer = writer;
+        this.catalog = catalog;
+        this.history = history;
+        decoder = new PgoutputDecoder(context.getCluster(), writer, new SourceState(context, writer), catalog, history);
+    }
+
+    /** Returns only if the thread is interrupted, or if the stream is behind and delivers nothing for stallTimeout. */
+    void copyChanges(Connection replication, String slotName, Duration stallTimeout) throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
+        writer.setSendCheck(this::verifyCatalog);
+        PGReplicationStream stream = startStream(replication, slotName);
+        IntervalTimer probeTimer = new IntervalTimer(PROBE_INTERVAL);
+        long stalledProbeCount = 0;
+        while (!Thread.currentThread().isInterrupted()
+                && stalledProbeCount * PROBE_INTERVAL.toMillis() < stallTimeout.toMillis()) {
+            long previousLsn = receivedLsn;
+            ByteBuffer message = readMessage(stream);
+            if (message != null) {
+                decoder.applyMessage(message);
+            }
+            if (!decoder.isInTransaction()) {
+                commitProgress(stream.getLastReceiveLSN().asLong());
+            }
+            if (message == null || !decoder.isInTransaction()) {
+                sendIfDue();
+            }
+            if (message != null || receivedLsn > previousLsn || timestampsByLsn.isEmpty()) {
+                stalledProbeCount = 0;
+            }
+            if (probeTimer.restartIfElapsed()) {
+                stalledProbeCount++;
+                probeUpstream();
+                confirmPosition(stream);
+            }
+        }
+    }
+
+    /** Starts at the slot's confirmed LSN. The driver uses the status interval as the socket's timeout. */
+    private PGReplicationStream startStream(Connection replication, String slotName) throws SQLException {
+        return replication
+                .unwrap(PGConnection.class)
+                .getReplicationAPI()
+                .replicationStream()
+                .logical()
+                .withSlotName(slotName)
+                .withSlotOption("proto_version", 1)
+                .withSlotOption("publication_names", SqlText.quoteIdentifier(context.getOption("publication")))
+                .withStatusInterval((int) NETWORK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .withAutomaticFlush(false)
+                .start();
+    }
+
+    /**
+     * Returns null if the socket stays empty for a millisecond. The driver also returns null after a timeout in the middle
+     * of a message, and would then parse the rest as a new one.
+     */
+    private static @Nullable ByteBuffer readMessage(PGReplicationStream stream) throws SQLException {
+        IntervalTimer timer = new IntervalTimer(NETWORK_TIMEOUT);
+        ByteBuffer message = stream.readPending();
+        if (message == null && timer.restartIfElapsed()) {
+            throw ConnectorException.createTransient(
+                    "a replication message is incomplete after %d s", NETWORK_TIMEOUT.toSeconds());
+        }
+        return message;
+    }
+
+    private void commitProgress(long lsn) {
+        receivedLsn = Math.max(receivedLsn, lsn);
+        history.advanceTo(receivedLsn);
+        if (!history.isVerified()) {
+            return;
+        }
+        catalog.commitTableValues();
+        while (!timestampsByLsn.isEmpty() && timestampsByLsn.firstKey() <= receivedLsn) {
+            writer.commitCurrentAsOf(
+                    requireNonNull(timestampsByLsn.pollFirstEntry()).getValue());
+        }
+        // Keepalives pass the log of other tables, which the slot would otherwise retain.
+        if (receivedLsn > Positions.getValue(writer, Positions.LSN) && idlePositionTimer.restartIfElapsed()) {
+            writer.commitTransaction(Positions.LSN, receivedLsn);
+        }
+    }
+
+    private void sendIfDue() throws SQLException {
+        long startNanos = System.nanoTime();
+        if (writer.isIdle() && writer.getBuilder().getTransactionCount() > 0 && startNanos - nextSendNanos >= 0) {
+            boolean isVerified = catalog.verifyCatalog(true);
+            long endNanos = System.nanoTime();
+            nextSendNanos =
+                    endNanos + Math.min(IDLE_TO_VERIFICATION_RATIO * (endNanos - startNanos), PROBE_INTERVAL.toNanos());
+            if (isVerified) {
+                writer.sendIfIdle();
+            }
+        }
+    }
+
+    private void verifyCatalog() {
+        try {
+            catalog.verifyCatalog(false);
+        } catch (SQLException failure) {
+            throw ConnectorException.createTransient("cannot read the upstream's catalog: %s", failure.getMessage());
+        }
+    }
+
+    /** An open transaction may leave the log flushed up to the middle of a record, which the stream cannot reach. */
+    private void probeUpstream() throws SQLException {
+        long timestamp = context.getCluster().gateway().getPublishedTimestamp();
+        Probe probe = Probe.fetchProbe(connection);
+        if (commitProbe == null || probe.hasCommitsSince(commitProbe) || probe.flushedLsn() % WAL_PAGE_BYTES != 0) {
+            commitProbe = probe;
+        }
+        if (timestampsByLsn.size() < MAX_PROBE_COUNT) {
+            timestampsByLsn.put(commitProbe.flushedLsn(), timestamp);
+        }
+    }
+
+    /** Also asks for a keepalive, which has the server's position. */
+    private void confirmPosition(PGReplicationStream stream) throws SQLException {
+        LogSequenceNumber savedLsn = LogSequenceNumber.valueOf(
+                requireNonNull(writer.getSavedPositions().get(Positions.LSN)));
+        if (history.isVerified()) {
+            stream.setFlushedLSN(savedLsn);
+            stream.setAppliedLSN(savedLsn);
+            context.reportPosition(savedLsn.asString());
+        }
+        stream.forceUpdateStatus();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.lockstep.connectors.postgres.source;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A table in PostgreSQL's catalog, with the traces of the statements that change its rows without logical replication
+ * reporting it. Hashes of its descriptions are saved, so their formats are fixed.
+ *
+ * @param structure changes when a copied column is dropped and added, or the table leaves the publication for any time
+ * @param bindings changes when a copied name moves to another column, a composite type changes, or the table is a
+ *     partition and is detached
+ * @param columnVersions changes with every ALTER of a copied column
+ * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
+ * @param partitions the partitions at every level, in the order of their attachment
+ * @param labels the labels of the enums in the copied columns, in the order of their creation
+ * @param hasChildren whether other tables inherit from it
+ */
+record SourceTable(
+        String name,
+        long oid,
+        boolean isPartitioned,
+        boolean isLogged,
+        boolean hasChildren,
+        List<SourceColumn> columns,
+        String structure,
+        String bindings,
+        String columnVersions,
+        long fileNumber,
+        List<Partition> partitions,
+        List<String> labels) {
+    /** {@code attachmentXid} is the transaction that attached it. A partition that has partitions has no file. */
+    record Partition(long oid, long fileNumber, long attachmentXid) {}
+
+    /** Describes the structure as it was with only the first partitionCount partitions. */
+    String describeStructure(int partitionCount) {
+        return partitions.subList(0, partitionCount).stream()
+                .sorted(Comparator.comparingLong(Partition::oid))
+                .map(partition -> "\"(" + partition.oid() + "," + partition.fileNumber() + ","
+                        + partition.attachmentXid() + ")\"")
+                .collect(Collectors.joining(",", structure + "{", "}"));
+    }
+
+    /** Describes the bindings as they were with only the first labelCount labels. */
+    String describeBindings(int labelCount) {
+        return bindings + labels.subList(0, labelCount);
+    }
+}

@@ -1,0 +1,80 @@
+-- Returns one SourceTable as JSON for each table that exists. It takes no lock on them and reads only catalog tables, so
+-- under an imported snapshot it describes them at that snapshot.
+-- Parameters: a JSON object with the copied columns of each table, the schema, the publication.
+SELECT description::text
+FROM jsonb_each(?::jsonb) AS target(table_name, column_names)
+    JOIN pg_namespace n ON n.nspname = ?
+    JOIN pg_class root ON root.relnamespace = n.oid AND root.relname = table_name::name,
+LATERAL (
+    WITH RECURSIVE partitions AS (
+        SELECT inhrelid AS oid, xmin::text AS attachment FROM pg_inherits WHERE inhparent = root.oid AND root.relkind = 'p'
+        UNION ALL
+        SELECT inhrelid, i.xmin::text FROM partitions JOIN pg_inherits i ON inhparent = partitions.oid),
+    ancestors AS (
+        SELECT root.oid, root.relnamespace, '' AS attachment
+        UNION ALL
+        SELECT c.oid, c.relnamespace, i.xmin::text
+        FROM ancestors JOIN pg_inherits i ON inhrelid = ancestors.oid JOIN pg_class c ON c.oid = inhparent
+        WHERE root.relispartition),
+    attributes AS (
+        SELECT *, xmin::text AS version FROM pg_attribute
+        WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+    copied AS (SELECT * FROM attributes WHERE column_names @> to_jsonb(attname)),
+    types AS (
+        SELECT atttypid AS oid, 0::oid AS owner, 0::smallint AS field FROM copied
+        UNION
+        SELECT part.* FROM types JOIN pg_type t USING (oid), LATERAL (
+            VALUES (typbasetype, 0::oid, 0::smallint), (typelem, 0::oid, 0::smallint)
+            UNION ALL
+            SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0) AS part(oid)
+        WHERE part.oid <> 0),
+    publication AS (SELECT oid, xmin FROM pg_publication WHERE pubname = ?),
+    memberships AS (
+        SELECT member.objid::text AS version, attachment = '' AS is_direct
+        FROM ancestors a, publication p, pg_depend member JOIN pg_depend listed USING (classid, objid)
+        WHERE member.refclassid = 'pg_publication'::regclass AND member.refobjid = p.oid
+            AND (listed.refclassid, listed.refobjid)
+                IN (('pg_class'::regclass, a.oid), ('pg_namespace'::regclass, a.relnamespace))
+        UNION ALL
+        SELECT concat(oid, '/', xmin), true FROM publication
+        UNION ALL
+        SELECT xmin::text, true FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND objid = root.oid AND refclassid = 'pg_namespace'::regclass)
+    SELECT json_build_object(
+        'name', table_name,
+        'oid', root.oid::bigint,
+        'isPartitioned', root.relkind = 'p',
+        'isLogged', root.relpersistence = 'p',
+        'hasChildren', root.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid OFFSET 0),
+        'columns', ARRAY(
+            SELECT json_build_object(
+                'name', attname,
+                'type', json_build_object('oid', atttypid::integer, 'modifier', atttypmod),
+                'baseType', (
+                    WITH RECURSIVE bases AS (
+                        SELECT atttypid AS oid, atttypmod AS modifier, 0 AS depth
+                        UNION ALL
+                        SELECT typbasetype, typtypmod, depth + 1 FROM bases JOIN pg_type USING (oid) WHERE typtype = 'd')
+                    SELECT json_build_object('oid', oid::integer, 'modifier', modifier) FROM bases
+                    ORDER BY depth DESC LIMIT 1),
+                'isKey', EXISTS (
+                    SELECT FROM pg_index
+                    WHERE indrelid = root.oid AND indimmediate AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])
+                        AND CASE root.relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END))
+            FROM attributes ORDER BY attnum),
+        'structure', concat(
+            ARRAY(SELECT attnum FROM copied ORDER BY 1), ARRAY(SELECT version FROM memberships WHERE is_direct ORDER BY 1)),
+        'bindings', concat(
+            ARRAY(SELECT attname FROM copied ORDER BY attnum),
+            ARRAY(SELECT (owner, field) FROM types WHERE owner <> 0 ORDER BY 1),
+            ARRAY(SELECT attachment FROM ancestors ORDER BY oid),
+            ARRAY(SELECT version FROM memberships WHERE NOT is_direct ORDER BY 1)),
+        'columnVersions', ARRAY(SELECT version FROM copied ORDER BY attnum)::text,
+        'fileNumber', root.relfilenode::bigint,
+        'partitions', ARRAY(
+            SELECT json_build_object(
+                'oid', oid::bigint, 'fileNumber', relfilenode::bigint, 'attachmentXid', attachment::bigint)
+            FROM partitions JOIN pg_class USING (oid) ORDER BY age(attachment::xid) DESC, oid),
+        'labels', ARRAY(SELECT (e.oid, enumlabel)::text FROM types JOIN pg_enum e ON enumtypid = types.oid ORDER BY e.oid)
+    )) AS descriptions(description)
+ORDER BY table_name

@@ -1,0 +1,143 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements that change rows, or their meaning, without logical replication reporting it. */
+final class UnreportedChangeTest extends MirrorFixture {
+    private static final String TABLE =
+            "CREATE TABLE $t (id int PRIMARY KEY, amount int, other int NOT NULL, body text)";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE $t_low; INSERT INTO $t VALUES (2, 1000, 2)",
+                "ALTER TABLE $t DETACH PARTITION $t_low; UPDATE $t_low SET amount = 400;"
+                        + " ALTER TABLE $t ATTACH PARTITION $t_low FOR VALUES FROM (0) TO (10); INSERT INTO $t VALUES (2, 600, 2)",
+                "CREATE TABLE $t_new (LIKE $t); INSERT INTO $t_new VALUES (11, 600, 11);"
+                        + " ALTER TABLE $t ATTACH PARTITION $t_new DEFAULT; UPDATE $t SET amount = 400 WHERE id = 1",
+                "CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 600, 11); DROP TABLE $t_new",
+                "ALTER TABLE $t RENAME amount TO swap; ALTER TABLE $t RENAME other TO amount; ALTER TABLE $t RENAME swap TO other;"
+                        + " INSERT INTO $t (id, amount, other) VALUES (2, 999, 2)"
+            })
+    void publishesOnlyTotalsThatTheUpstreamHasHad(String transaction) throws Exception {
+        startPartitionedMirror();
+        List<String> totals = subscribeToTotal();
+        waitUntil(() -> assertThat(totals).containsExactly("1000"));
+
+        executeUpstream(transaction);
+        String query = "SELECT id, amount, other FROM $t";
+        waitForRows(query, queryUpstream(query));
+        executeUpstream("INSERT INTO $t VALUES (5, 5, 5)");
+
+        waitUntil(() -> assertThat(totals).containsExactly("1000", "1005"));
+    }
+
+    @Test
+    void needsNoSnapshotForNewPartitions() throws Exception {
+        startPartitionedMirror();
+        List<String> slots = listSlots();
+
+        executeUpstream(
+                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (10) TO (20); INSERT INTO $t VALUES (11, 1, 11)",
+                "CREATE TABLE $t_b (LIKE $t INCLUDING ALL)",
+                "ALTER TABLE $t ATTACH PARTITION $t_b FOR VALUES FROM (20) TO (30)",
+                "INSERT INTO $t VALUES (21, 1, 21)",
+                "CREATE TABLE $t_c (LIKE $t)",
+                "ALTER TABLE $t ATTACH PARTITION $t_c FOR VALUES FROM (30) TO (40); INSERT INTO $t VALUES (31, 1, 31)");
+        waitForEquality();
+        waitUntil(() -> executeLocally("SET min_timestamp = 0; SET max_staleness = '2s'; TABLE $t"));
+        executeWhileDisconnected(
+                "CREATE TABLE $t_d PARTITION OF $t FOR VALUES FROM (40) TO (50) PARTITION BY LIST (id)",
+                "CREATE TABLE $t_e PARTITION OF $t_d DEFAULT",
+                "INSERT INTO $t VALUES (41, 1, 41)");
+
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
+    void keepsToastValuesWhenOnlyTheRootHasReplicaIdentityFull() throws Exception {
+        startPartitionedMirror();
+
+        executeUpstream("ALTER TABLE $t REPLICA IDENTITY FULL", "UPDATE $t SET id = 2");
+
+        waitForEquality();
+    }
+
+    @Test
+    void refusesAPartitionWhoseReplicaIdentityLacksTheKey() throws Exception {
+        startPartitionedMirror();
+        String useIndex = "ALTER TABLE $t_low REPLICA IDENTITY USING INDEX $t_other";
+        String useKey = "ALTER TABLE $t_low REPLICA IDENTITY DEFAULT";
+
+        executeUpstream(
+                "CREATE UNIQUE INDEX $t_other ON $t_low (other)", useIndex + "; UPDATE $t SET id = 2; " + useKey);
+        waitForEquality();
+
+        executeUpstream(useIndex, "UPDATE $t SET id = 3");
+        waitForState("failed", "replica identity lacks a column of the key [id]");
+        assertUnavailable("TABLE $t");
+    }
+
+    @Test
+    void noticesThatAMirroredPartitionWasDetached() throws Exception {
+        createTables(
+                KEYED_TABLE,
+                "CREATE TABLE parent (LIKE $t) PARTITION BY LIST (id); ALTER TABLE parent ATTACH PARTITION $t DEFAULT",
+                "INSERT INTO $t VALUES (1, 5); CREATE PUBLICATION $t FOR TABLE parent");
+        createSource(getOptions());
+        waitForEquality();
+
+        executeUpstream(
+                "ALTER TABLE parent DETACH PARTITION $t; UPDATE $t SET amount = 6; ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
+
+        waitForEquality();
+    }
+
+    @Test
+    void refusesATableWithInheritanceChildren() throws Exception {
+        createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForEquality();
+
+        executeUpstream("CREATE TABLE child () INHERITS ($t); INSERT INTO child VALUES (2, 6)");
+
+        waitForState("failed", "has INHERITS children");
+        assertUnavailable("TABLE $t");
+        assertThat(listSlots()).isEmpty();
+    }
+
+    @Test
+    void takesASnapshotForARenamedEnumLabelButNotForANewOne() throws Exception {
+        executeUpstream(
+                "CREATE TYPE status AS ENUM ('open'); CREATE TABLE $t (statuses status[]); INSERT INTO $t VALUES ('{open}')");
+        executeLocally("CREATE TABLE $t (statuses text)");
+        createSource();
+        waitForEquality();
+        List<String> slots = listSlots();
+
+        executeUpstream("ALTER TYPE status ADD VALUE 'new' BEFORE 'open'", "INSERT INTO $t VALUES ('{new}')");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+
+        executeUpstream("ALTER TYPE status RENAME VALUE 'open' TO 'active'");
+        waitForEquality();
+    }
+
+    private void startPartitionedMirror() throws SQLException {
+        executeLocally(TABLE);
+        executeUpstream(
+                TABLE + " PARTITION BY RANGE (id)",
+                "CREATE TABLE $t_low PARTITION OF $t FOR VALUES FROM (0) TO (10)",
+                "INSERT INTO $t VALUES (1, 1000, 1, " + TOASTED_VALUE + ")");
+        createSource();
+        waitForEquality();
+    }
+}

@@ -1,0 +1,150 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ErrorCode;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class UpstreamFailureTest extends MirrorFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAfterARestoreButNotAfterACrash(boolean hasNewTimeline) throws Exception {
+        useOwnServer();
+        startMirror();
+        List<String> slots = listSlots();
+        executeUpstream("INSERT INTO $t VALUES (2, 5)");
+        waitForEquality();
+        server.saveBackup();
+        server.restart();
+        executeUpstream("INSERT INTO $t SELECT id, 1 FROM generate_series(100, 199) id");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+
+        disconnectSource();
+        server.restoreBackup();
+        if (hasNewTimeline) {
+            server.writeFile("postgresql.auto.conf", "restore_command = 'false'");
+            server.writeFile("recovery.signal", "");
+        }
+        server.restart();
+        // The new log passes the saved position before the source connects.
+        waitUntil(() -> executeUpstream("INSERT INTO $t VALUES (3, 5)"));
+        executeUpstream("SELECT pg_switch_wal()", "INSERT INTO $t VALUES (4, 5)");
+        reconnectSource();
+
+        assertGapLastsUntilSnapshot("the upstream was restored");
+    }
+
+    @Test
+    void stopsWhenItsSlotIsLost() throws Exception {
+        startMirror();
+        disconnectSource();
+        waitUntil(() -> executeUpstream(
+                "SELECT pg_drop_replication_slot('%s')".formatted(listSlots().getFirst())));
+        executeUpstream("INSERT INTO $t VALUES (2, 5)");
+
+        reconnectSource();
+
+        assertGapLastsUntilSnapshot("was dropped, invalidated or advanced");
+    }
+
+    @Test
+    void reportsAPausedWalsenderAndRefusesBoundedReads() throws Exception {
+        useOwnServer();
+        startMirror();
+        executeLocally("CREATE MATERIALIZED VIEW $t_view AS SELECT * FROM $t");
+        String boundedRead = "SET min_timestamp = 0; SET max_staleness = '3s'; TABLE ";
+        waitUntil(() -> executeLocally(boundedRead + "$t_view"));
+        waitForState("running", "null");
+        String pid =
+                queryUpstream("SELECT active_pid FROM pg_replication_slots").getFirst();
+
+        sendSignal("STOP", pid);
+        try {
+            executeUpstream("UPDATE $t SET amount = 6");
+            waitForState("lagging", "");
+            assertRefused(boundedRead + "$t", ErrorCode.STALENESS_EXCEEDED);
+            assertRefused(boundedRead + "$t_view", ErrorCode.STALENESS_EXCEEDED);
+            waitUntil(() -> executeLocally(boundedRead + "lockstep.connectors"));
+            executeLocally("SET min_timestamp = 0; SET max_staleness = '1h'; TABLE $t");
+            assertThat(queryLocally("SELECT lag_ms > 3000 FROM lockstep.connectors WHERE name = '$t'"))
+                    .containsExactly("t");
+            waitUntil(() -> assertThat(readGauge("lockstep.connector.running")).isZero());
+            assertThat(readGauge("lockstep.connector.lag.seconds")).isGreaterThan(3);
+            for (String path : List.of("/health", "/v1/status")) {
+                try (Stream<String> lines = CLUSTER.fetchLines(path)) {
+                    assertThat(lines.toList().toString())
+                            .containsPattern(name + "\",\"direction\":\"source\",\"state\":\"(lagging|retrying)\"");
+                }
+            }
+        } finally {
+            sendSignal("CONT", pid);
+        }
+
+        waitUntil(() -> executeLocally(boundedRead + "$t_view"));
+        assertThat(queryLocally("TABLE $t_view")).containsExactly("1|6");
+    }
+
+    @Test
+    void keepsItsConnectionThroughAPauseInTheMiddleOfAMessage() throws Exception {
+        createTables("CREATE TABLE $t (body text)", "CREATE PUBLICATION $t FOR TABLE $t");
+        try (PausingProxy proxy = new PausingProxy(server.getPort(), Duration.ofMillis(1200))) {
+            createSource(getOptions(proxy.getPort(), "postgres"));
+            waitForState("running", "null");
+
+            executeUpstream(
+                    "INSERT INTO $t VALUES ('%s' || repeat('x', 100000))".formatted(PausingProxy.TRIGGER.repeat(2)));
+
+            waitForEquality();
+            assertThat(proxy.getPauseCount()).isPositive();
+            waitForState("running", "null");
+        }
+    }
+
+    private void startMirror() throws SQLException {
+        createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForEquality();
+    }
+
+    private void assertGapLastsUntilSnapshot(String expectedError) throws SQLException {
+        waitForState("failed", expectedError);
+        assertUnavailable("TABLE $t");
+        waitUntil(() -> assertThat(listSlots()).isEmpty());
+
+        executeLocally("ALTER SOURCE $t RETRY");
+        long timestamp = System.currentTimeMillis();
+        waitForRows(
+                "SELECT state FROM lockstep.connectors WHERE name = '$t' AND heartbeat_timestamp > "
+                        + (timestamp + 500),
+                List.of("failed"));
+        waitForState("failed", expectedError);
+        assertUnavailable("TABLE $t");
+
+        executeLocally("ALTER SOURCE $t RESNAPSHOT");
+        waitForEquality();
+    }
+
+    private double readGauge(String gaugeName) {
+        return CLUSTER.getMetrics()
+                .get(gaugeName)
+                .tag("connector", name)
+                .gauge()
+                .value();
+    }
+
+    private static void sendSignal(String signalName, String pid) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -%s %s".formatted(signalName, pid))
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}
