@@ -1,5 +1,7 @@
 package dev.lockstep.core;
 
+import java.util.Arrays;
+
 /**
  * Operations on the handles in a column of words. Handles and inline words mix unpredictably in a column of short and long
  * texts, so they first list the handles without branching. An instance holds scratch space, so one thread owns it.
@@ -31,6 +33,9 @@ public final class Handles {
 
     /** Returns the end of the shortest run of rows from {@code from} on whose handles have at least {@code sizeBytes}, or {@code to}. */
     public static int findSizeLimit(long[][] columns, int from, int to, long sizeBytes, ValuePool pool) {
+        if (Arrays.stream(columns).allMatch(words -> areInline(words, from, to))) {
+            return to;
+        }
         int end = from;
         for (long remainingBytes = sizeBytes; end < to && remainingBytes > 0; end++) {
             for (long[] words : columns) {

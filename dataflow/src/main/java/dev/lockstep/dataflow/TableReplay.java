@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -49,7 +48,7 @@ public final class TableReplay implements AutoCloseable {
     public TableReplay(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
         this.configuration = configuration;
         this.tableId = tableId;
-        this.store = new StateStore(new ValuePool(), configuration.memoryBudget());
+        this.store = new StateStore(configuration.memoryBudget());
         this.planState = manifests.isEmpty()
                 ? PlanState.EMPTY
                 : PlanState.decode(manifests.getFirst().metadata());

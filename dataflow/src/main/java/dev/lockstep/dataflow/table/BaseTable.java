@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.TableRetention;
+import dev.lockstep.state.StateStore;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  * same shard count, so a backfill can scan the table by ranges of positions while it changes.
  */
 public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
+    final StateStore store;
+
     private final TableDefinition definition;
     private @Nullable TableRetention retention;
 
     /** Derived from the rows when it is first needed, so it is not part of a checkpoint. */
     private @Nullable ExpiryQueue expiryQueue;
 
-    BaseTable(TableDefinition definition) {
+    BaseTable(StateStore store, TableDefinition definition) {
+        this.store = store;
         this.definition = definition;
     }
 
@@ -57,7 +61,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     final void setRetention(@Nullable TableRetention newRetention) {
         if (!Objects.equals(retention, newRetention)) {
             retention = newRetention;
-            expiryQueue = null;
+            discardExpiryQueue();
         }
     }
 
@@ -67,10 +71,18 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
         }
         // Updates leave stale entries behind, which a rebuild discards.
         if (expiryQueue == null || expiryQueue.getSize() > 2 * getRowCount() + TableDelta.MAX_ROW_COUNT) {
-            expiryQueue = new ExpiryQueue();
+            discardExpiryQueue();
+            expiryQueue = new ExpiryQueue(store.createWordArray());
             fillExpiryQueue(expiryQueue, retention.columnIndex());
         }
         deleteExpiredRows(expiryQueue, retention.columnIndex(), getCutoff(context.timestamp()), context);
+    }
+
+    final void discardExpiryQueue() {
+        if (expiryQueue != null) {
+            expiryQueue.free();
+            expiryQueue = null;
+        }
     }
 
     /** Returns the latest time of the retention column that has expired at {@code timestamp}. */

@@ -5,7 +5,6 @@ import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.change.StatementHeader;
-import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
@@ -14,6 +13,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.StateStore;
+import dev.lockstep.state.memory.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,7 +48,7 @@ public final class BaseTables {
     private final int shardCount;
     private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
 
-    private final KeylessTable missedUpdatesTable;
+    private final StepBuffers buffers;
     private final MissedUpdates missedUpdates;
     private final ChangeRouter router;
     private final ColumnCodec codec = new ColumnCodec();
@@ -56,6 +56,7 @@ public final class BaseTables {
     private final ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
     private ByteWriter ownShares = new ByteWriter();
+    private boolean editsKeylessTable;
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, boolean hasPermanentOverflows, Runnable loader) {}
@@ -65,10 +66,10 @@ public final class BaseTables {
         this.pool = store.getPool();
         this.shardIndex = shardIndex;
         this.shardCount = shardCount;
-        missedUpdatesTable = new KeylessTable(store, TableDefinition.MISSED_UPDATES);
-        missedUpdates = new MissedUpdates(pool);
+        buffers = new StepBuffers(store.getBufferHeap());
+        missedUpdates = new MissedUpdates(store);
         router = new ChangeRouter(shardCount, tables::get);
-        tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdatesTable);
+        tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdates.getTable());
     }
 
     /** Opens the tables of these catalogs and drops all others. The last catalog with a table sets its retention. */
@@ -83,8 +84,18 @@ public final class BaseTables {
             }
         }
         for (int tableId : droppedIds) {
-            Objects.requireNonNull(tables.remove(tableId)).drop();
+            BaseTable table = Objects.requireNonNull(tables.remove(tableId));
+            table.discardExpiryQueue();
+            table.drop();
         }
+    }
+
+    public MissedUpdates getMissedUpdates() {
+        return missedUpdates;
+    }
+
+    public MemoryBudget getMemoryBudget() {
+        return store.getAllocator().getBudget();
     }
 
     public @Nullable BaseTable findTable(int tableId) {
@@ -106,7 +117,7 @@ public final class BaseTables {
      * @param writerByShard is asked only for other shards that get any changes
      */
     public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
-        if (shardCount == 1 && skipCount == 0 && isLoaded()) {
+        if (shardCount == 1 && skipCount == 0 && isLoaded() && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
             shares.add(new Share(order, segment.hasPermanentOverflows(), () -> segment.appendTo(pending, codec, pool)));
             return;
         }
@@ -116,11 +127,13 @@ public final class BaseTables {
                 skipCount,
                 shardIndex,
                 shard -> shard == shardIndex ? ownShares : writerByShard.apply(shard));
+        receiveLargeOwnShares();
     }
 
     /** Keeps this shard's changes of a segment that all shards decode; its keyless inserts belong to {@code homeShard}. */
     public void keepOwnChanges(long order, ChangeSegment segment, int skipCount, int homeShard) {
         router.split(order, segment, skipCount, homeShard, shard -> shard == shardIndex ? ownShares : null);
+        receiveLargeOwnShares();
     }
 
     /** See {@link ChangeRouter#splitStatements}. This shard's shares are written like the others, and not kept. */
@@ -134,12 +147,18 @@ public final class BaseTables {
     /** Consumes the rest of {@code reader}, whose array must stay unchanged until {@link #apply} returns. */
     public void receive(ByteReader reader) {
         while (reader.hasRemaining()) {
-            addChanges(RoutedChanges.readFrom(reader));
+            addChanges(retainChanges(RoutedChanges.readFrom(reader)));
         }
+    }
+
+    /** Returns the same changes in a form that takes bounded heap until the end of {@link #apply}. */
+    public RoutedChanges retainChanges(RoutedChanges changes) {
+        return changes.retainIn(buffers);
     }
 
     /** Adds changes to the step. Those of equal order apply in the order of these calls. */
     public void addChanges(RoutedChanges changes) {
+        editsKeylessTable |= changes.editsKeylessTable();
         shares.add(new Share(
                 changes.order(), changes.hasPermanentOverflows(), () -> changes.appendTo(pending, codec, pool)));
     }
@@ -155,7 +174,7 @@ public final class BaseTables {
      * @param inbox what {@link #receive} is about to get; it is consumed
      */
     public boolean needsMissingRows(List<ByteReader> inbox) {
-        boolean hasEdit = false;
+        boolean hasEdit = editsKeylessTable;
         for (ByteReader reader : Iterables.concat(inbox, List.of(readOwnShares()))) {
             while (reader.hasRemaining()) {
                 hasEdit |= RoutedChanges.readFrom(reader).editsKeylessTable();
@@ -169,6 +188,7 @@ public final class BaseTables {
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
     public void apply(Consumer<TableDelta> consumer) {
         ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates, false);
+        missedUpdates.deleteOldRows(context);
         receive(readOwnShares());
         shares.sort(Comparator.comparingLong(Share::order));
         for (Share share : shares) {
@@ -182,6 +202,8 @@ public final class BaseTables {
             }
         }
         shares.clear();
+        buffers.clear();
+        editsKeylessTable = false;
         ownShares = ownShares.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter() : ownShares;
         ownShares.clear();
         if (pending.getChangeCount() > 0) {
@@ -194,6 +216,13 @@ public final class BaseTables {
 
     private Stream<KeylessTable> streamKeylessTables() {
         return tables.values().stream().filter(KeylessTable.class::isInstance).map(KeylessTable.class::cast);
+    }
+
+    private void receiveLargeOwnShares() {
+        if (ownShares.getSize() > MAX_RETAINED_BYTES) {
+            receive(readOwnShares());
+            ownShares = new ByteWriter();
+        }
     }
 
     private ByteReader readOwnShares() {
@@ -225,9 +254,7 @@ public final class BaseTables {
         applyTableChanges(changesByTable, context);
         pending.clear();
 
-        Batch missedRows = missedUpdates.getRows();
-        missedUpdatesTable.appendRows(missedRows, 0, missedRows.getRowCount(), context);
-        missedRows.clear();
+        missedUpdates.flushRows(context);
     }
 
     private void applyTableChanges(Map<Integer, TableChanges> changesByTable, ApplyContext context) {

@@ -1,15 +1,19 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.core.WordArray;
 import dev.lockstep.core.Words;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** A binary min-heap of (time, id) pairs. An entry is only a hint: the table checks the row or chunk that it names. */
 final class ExpiryQueue {
-    private final LongArrayList times = new LongArrayList();
-    private final LongArrayList ids = new LongArrayList();
+    private final WordArray words;
+    private long size;
 
-    int getSize() {
-        return times.size();
+    ExpiryQueue(WordArray words) {
+        this.words = words;
+    }
+
+    long getSize() {
+        return size;
     }
 
     /** Adds an entry, unless {@code time} is NULL or an error, which never expire. */
@@ -17,37 +21,47 @@ final class ExpiryQueue {
         if (!Words.isInline(time)) {
             return;
         }
-        int index = times.size();
-        times.add(time);
-        ids.add(id);
-        for (; index > 0 && times.getLong((index - 1) / 2) > time; index = (index - 1) / 2) {
-            swap(index, (index - 1) / 2);
+        long index = size++;
+        words.ensureCapacity(2 * size);
+        for (; index > 0 && getTime((index - 1) / 2) > time; index = (index - 1) / 2) {
+            moveEntry((index - 1) / 2, index);
         }
+        words.setWord(2 * index, time);
+        words.setWord(2 * index + 1, id);
     }
 
     boolean hasDueEntry(long cutoff) {
-        return !times.isEmpty() && times.getLong(0) <= cutoff;
+        return size > 0 && getTime(0) <= cutoff;
     }
 
     /** Removes the earliest entry and returns its id. */
     long removeFirst() {
-        swap(0, times.size() - 1);
-        times.popLong();
-        long id = ids.popLong();
-        for (int index = 0, child = 1; child < times.size(); index = child, child = 2 * index + 1) {
-            if (child + 1 < times.size() && times.getLong(child + 1) < times.getLong(child)) {
+        long id = words.getWord(1);
+        long lastTime = getTime(--size);
+        long index = 0;
+        for (long child = 1; child < size; index = child, child = 2 * index + 1) {
+            if (child + 1 < size && getTime(child + 1) < getTime(child)) {
                 child++;
             }
-            if (times.getLong(index) <= times.getLong(child)) {
+            if (lastTime <= getTime(child)) {
                 break;
             }
-            swap(index, child);
+            moveEntry(child, index);
         }
+        moveEntry(size, index);
         return id;
     }
 
-    private void swap(int first, int second) {
-        times.set(first, times.set(second, times.getLong(first)));
-        ids.set(first, ids.set(second, ids.getLong(first)));
+    void free() {
+        words.free();
+    }
+
+    private long getTime(long index) {
+        return words.getWord(2 * index);
+    }
+
+    private void moveEntry(long from, long to) {
+        words.setWord(2 * to, getTime(from));
+        words.setWord(2 * to + 1, words.getWord(2 * from + 1));
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * order. Keys are stored {@linkplain KeyNormalizer normalized}.
  */
 public final class KeyedTable extends BaseTable {
-    private final StateStore store;
+
     private final RowTable rows;
     private final int[] tableColumnByStored;
     private final int[] storedColumnByTable;
@@ -29,8 +29,7 @@ public final class KeyedTable extends BaseTable {
     private final KeyedChangeApplier applier;
 
     KeyedTable(StateStore store, TableDefinition definition) {
-        super(definition);
-        this.store = store;
+        super(store, definition);
         int[] key = Ints.toArray(definition.primaryKey());
         int columnCount = definition.columns().size();
         IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(key, column));

@@ -6,6 +6,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.Words;
@@ -15,6 +16,8 @@ import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.chunk.MissingChunks;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -24,7 +27,10 @@ import java.util.stream.IntStream;
  * which bounds its first expiry under any retention setting.
  */
 public final class KeylessTable extends BaseTable {
-    private final StateStore store;
+
+    /** A chunk ends after the row with which its long values reach this size, because it is encoded on the heap. */
+    private static final int MAX_CHUNK_VALUE_BYTES = 4 << 20;
+
     private final ChunkLog log;
     private final int[] timestampColumns;
     private final ColumnCodec codec = new ColumnCodec();
@@ -50,8 +56,7 @@ public final class KeylessTable extends BaseTable {
     }
 
     KeylessTable(StateStore store, TableDefinition definition) {
-        super(definition);
-        this.store = store;
+        super(store, definition);
         log = store.openLog(getStateName(definition.id()));
         timestampColumns = IntStream.range(0, definition.columns().size())
                 .filter(column ->
@@ -143,8 +148,8 @@ public final class KeylessTable extends BaseTable {
     }
 
     void appendRows(Batch source, int firstRow, int rowCount, ApplyContext context) {
-        for (int offset = 0; offset < rowCount; offset += TableDelta.MAX_ROW_COUNT) {
-            int count = Math.min(TableDelta.MAX_ROW_COUNT, rowCount - offset);
+        for (int offset = 0, count; offset < rowCount; offset += count) {
+            count = countChunkRows(source, firstRow + offset, rowCount - offset);
             for (int column = 0; column < source.getColumnCount(); column++) {
                 System.arraycopy(source.getColumn(column), firstRow + offset, deltaRows.getColumn(column), 0, count);
             }
@@ -186,6 +191,32 @@ public final class KeylessTable extends BaseTable {
         store.dropLog(log.getName());
     }
 
+    /** Passes the row count and the first word of each chunk to {@code consumer}. The first column must hold no handles. */
+    void forEachChunk(ObjLongConsumer<Integer> consumer) {
+        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+            if (log.getRowCount(sequence) > 0) {
+                consumer.accept(log.getRowCount(sequence), readFirstWord(sequence));
+            }
+        }
+    }
+
+    /** Deletes the rows that satisfy {@code isDeleted}, in the chunks whose first word satisfies {@code isExamined}. */
+    void deleteRows(LongPredicate isExamined, Predicate<long[]> isDeleted, ApplyContext context) {
+        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+            if (log.getRowCount(sequence) > 0 && isExamined.test(readFirstWord(sequence))) {
+                editChunk(sequence, loadChunk(sequence), deleteIf(isDeleted), context);
+            }
+        }
+    }
+
+    private long readFirstWord(long sequence) {
+        ByteReader reader =
+                new ByteReader(log.read(sequence, store.getTimestamp()).bytes());
+        long[] words = new long[reader.readVarintAsInt()];
+        codec.decode(reader, words, 0, words.length, store.getPool());
+        return words[0];
+    }
+
     private void scheduleChunks(ExpiryQueue queue, long fromSequence, long toSequence) {
         for (long sequence = fromSequence; sequence < toSequence; sequence++) {
             if (log.getRowCount(sequence) > 0) {
@@ -201,7 +232,7 @@ public final class KeylessTable extends BaseTable {
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
         try (RowSelector selector = rule.createSelector(getRowCount())) {
-            for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+            for (long sequence = log.getFirstSequence(), limit = log.getSequenceLimit(); sequence < limit; sequence++) {
                 if (selector.selectRows(loadChunk(sequence))) {
                     editChunk(sequence, loadedRows, editor, context);
                 }
@@ -215,7 +246,7 @@ public final class KeylessTable extends BaseTable {
         return loadedRows;
     }
 
-    /** Rewrites a chunk if the editor changes any of its rows, and returns its new rows. */
+    /** Rewrites a chunk if the editor changes any of its rows, and returns its new rows. Those that no longer fit are appended. */
     private Batch editChunk(long sequence, Batch oldRows, RowEditor editor, ApplyContext context) {
         Batch newRows = new Batch(oldRows.getColumnCount(), oldRows.getRowCount());
         Batch changes = new Batch(oldRows.getColumnCount());
@@ -234,13 +265,29 @@ public final class KeylessTable extends BaseTable {
                 newRows.appendRow(row, 1);
             }
         }
-        if (!changes.isEmpty()) {
-            Chunk chunk = encodeChunk(newRows);
-            log.replace(sequence, chunk);
-            scheduleExpiry(hasUpdate ? chunk.sortKey() : Words.NULL, sequence);
-            emitChanges(sequence, changes, context);
+        if (changes.isEmpty()) {
+            return newRows;
         }
+        int keptCount = hasUpdate ? countChunkRows(newRows, 0, newRows.getRowCount()) : newRows.getRowCount();
+        Batch movedRows = new Batch(oldRows.getColumnCount(), newRows.getRowCount() - keptCount);
+        for (int index = keptCount; index < newRows.getRowCount(); index++) {
+            changes.appendRow(newRows, index, -1);
+            movedRows.appendRow(newRows, index, 1);
+        }
+        newRows.setRowCount(keptCount);
+        Chunk chunk = encodeChunk(newRows);
+        log.replace(sequence, chunk);
+        scheduleExpiry(hasUpdate ? chunk.sortKey() : Words.NULL, sequence);
+        emitChanges(sequence, changes, context);
+        appendRows(movedRows, 0, movedRows.getRowCount(), context);
         return newRows;
+    }
+
+    /** Returns how many of {@code rowCount} rows from {@code firstRow} on fit one chunk. */
+    private int countChunkRows(Batch rows, int firstRow, int rowCount) {
+        int end = firstRow + Math.min(TableDelta.MAX_ROW_COUNT, rowCount);
+        return Handles.findSizeLimit(rows.getColumns(), firstRow, end, MAX_CHUNK_VALUE_BYTES, store.getPool())
+                - firstRow;
     }
 
     private void emitChanges(long sequence, Batch changes, ApplyContext context) {

@@ -3,31 +3,155 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.Partitioning;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableLayout;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the rows of {@link TableDefinition#MISSED_UPDATES}, such as {@code account_id = 7}, {@code balance += 5.00}. */
-final class MissedUpdates {
+/**
+ * One shard's rows of {@link TableDefinition#MISSED_UPDATES}, such as {@code account_id = 7}, {@code balance += 5.00}. The rows of
+ * a table are deleted with it, and the oldest rows once all shards together have too many. For that, the shards periodically send
+ * each other their row counts by age, whose sum does not depend on the shard count. The rows of a chunk have one timestamp.
+ */
+public final class MissedUpdates {
+    static final long MAX_ROW_COUNT = 1_000_000;
+    static final long MIN_AGE_MILLIS = 60_000;
+
+    private static final long CHECK_INTERVAL_MILLIS = 30_000;
+    private static final int MAX_TEXT_LENGTH = 1000;
+    private static final int AGE_CLASSES_PER_DOUBLING = 32;
+    private static final int TABLE_NAME_COLUMN = 1;
+    private static final String DELETIONS_NAME = "missed_updates/deletions";
+
+    private final StateStore store;
     private final ValuePool pool;
+    private final KeylessTable storedRows;
     private final Batch rows =
             new Batch(TableDefinition.MISSED_UPDATES.columns().size());
+    private final Set<String> droppedNames = new HashSet<>();
 
-    MissedUpdates(ValuePool pool) {
-        this.pool = pool;
+    /** The row counts of all shards, by the lowest age of their class. It is empty unless this timestamp has a check. */
+    private final NavigableMap<Long, Long> rowCountsByAge = new TreeMap<>();
+
+    /** The latest catalog, or null while the log of release 0.1.0 is replayed, which neither deletes nor shortens rows. */
+    private @Nullable Catalog catalog;
+
+    private boolean needsPurge;
+
+    MissedUpdates(StateStore store) {
+        this.store = store;
+        this.pool = store.getPool();
+        this.storedRows = new KeylessTable(store, TableDefinition.MISSED_UPDATES);
     }
 
-    /** Returns the collected rows, which the caller clears. */
-    Batch getRows() {
-        return rows;
+    /** Returns whether the row counts are checked at {@code timestamp}, which follows {@code previousTimestamp}. */
+    public static boolean isCheckDue(long previousTimestamp, long timestamp) {
+        return previousTimestamp / CHECK_INTERVAL_MILLIS != timestamp / CHECK_INTERVAL_MILLIS;
+    }
+
+    public KeylessTable getTable() {
+        return storedRows;
+    }
+
+    /**
+     * Starts a timestamp that release 0.1.0 did not write.
+     *
+     * @param isFirst whether it is the first such timestamp, so that rows of tables that were dropped earlier may remain
+     */
+    public void beginStep(Catalog previous, Catalog latest, boolean isFirst) {
+        catalog = latest;
+        if (latest.getVersion() != previous.getVersion()) {
+            for (CatalogRelation relation : latest.listDroppedRelations(previous)) {
+                if (relation instanceof CatalogTable) {
+                    droppedNames.add(relation.name());
+                }
+            }
+        }
+        needsPurge = isFirst || !droppedNames.isEmpty();
+    }
+
+    /** Counts this shard's rows for a check, and returns the bytes that every other shard must get for {@link #addRowCounts}. */
+    public byte[] countRows() {
+        storedRows.forEachChunk((rowCount, timestamp) -> {
+            long age = store.getTimestamp() - timestamp;
+            long ageClass = age & -Math.max(1, Long.highestOneBit(age) / AGE_CLASSES_PER_DOUBLING);
+            rowCountsByAge.merge(ageClass, (long) rowCount, Long::sum);
+        });
+        ByteWriter writer = new ByteWriter();
+        rowCountsByAge.forEach((age, rowCount) -> writer.writeVarint(age).writeVarint(rowCount));
+        return writer.toByteArray();
+    }
+
+    public void addRowCounts(ByteReader reader) {
+        while (reader.hasRemaining()) {
+            rowCountsByAge.merge(reader.readVarint(), reader.readVarint(), Long::sum);
+        }
+    }
+
+    /** Returns whether this shard has deleted a row after {@code timestamp}, which must be within the store's history. */
+    public boolean hasDeletionAfter(long timestamp) {
+        RowTable deletions = store.findTable(DELETIONS_NAME);
+        for (int row = -1; deletions != null && (row = deletions.getNextRow(row + 1)) != RowTable.ABSENT; ) {
+            if (deletions.get(row, 0) > timestamp) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Deletes the rows of dropped tables and those beyond the limit. It precedes the timestamp's changes. */
+    void deleteOldRows(ApplyContext context) {
+        long oldRowCount = storedRows.getRowCount();
+        if (needsPurge) {
+            storedRows.deleteRows(_ -> true, this::isOfDroppedTable, context);
+        }
+        long rowCount = 0;
+        for (Map.Entry<Long, Long> ageClass : rowCountsByAge.entrySet()) {
+            rowCount += ageClass.getValue();
+            if (rowCount > MAX_ROW_COUNT) {
+                long cutoff = context.timestamp() - Math.max(MIN_AGE_MILLIS, ageClass.getKey());
+                storedRows.deleteRows(timestamp -> timestamp <= cutoff, _ -> true, context);
+                break;
+            }
+        }
+        if (storedRows.getRowCount() < oldRowCount) {
+            recordDeletion();
+        }
+        needsPurge = false;
+        droppedNames.clear();
+        rowCountsByAge.clear();
+    }
+
+    /** Stores the rows that {@link #record} has collected. */
+    void flushRows(ApplyContext context) {
+        storedRows.appendRows(rows, 0, rows.getRowCount(), context);
+        rows.clear();
     }
 
     void record(long timestamp, TableDefinition table, ChangeList.Group group, int row) {
+        if (catalog != null && catalog.findRelation(table.id()) == null) {
+            return;
+        }
         ChangeShape shape = group.shape();
         List<Integer> wordColumns = shape.getWordColumns(table);
         int firstAddendIndex = wordColumns.size() - shape.getAddColumns().size();
@@ -51,6 +175,24 @@ final class MissedUpdates {
     }
 
     private long toWord(String text) {
-        return TextWords.fromString(text, pool);
+        boolean isShortened = catalog != null && text.codePointCount(0, text.length()) > MAX_TEXT_LENGTH;
+        return TextWords.fromString(
+                isShortened ? text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_LENGTH)) + "..." : text, pool);
+    }
+
+    private boolean isOfDroppedTable(long[] row) {
+        String name = TextWords.toString(row[TABLE_NAME_COLUMN], pool);
+        return droppedNames.contains(name)
+                || !(Objects.requireNonNull(catalog).findRelation(name) instanceof CatalogTable);
+    }
+
+    /** Keeps the timestamp of the last deletion as a key, because a rescaling adds up the values of local rows. */
+    private void recordDeletion() {
+        RowTable deletions =
+                store.openTable(DELETIONS_NAME, TableLayout.of(1, 1).withPartitioning(Partitioning.LOCAL));
+        for (int row; (row = deletions.getNextRow(0)) != RowTable.ABSENT; ) {
+            deletions.remove(row);
+        }
+        deletions.set(deletions.findOrInsert(new long[] {store.getTimestamp()}), 1, 1);
     }
 }

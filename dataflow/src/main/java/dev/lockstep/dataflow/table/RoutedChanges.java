@@ -4,6 +4,7 @@ import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
+import java.util.function.Supplier;
 
 /**
  * One shard's share of a segment or statement, as {@link ChangeRouter} writes it:
@@ -13,8 +14,10 @@ import dev.lockstep.core.ValuePool;
  * </pre>
  *
  * @param order the segment's rank among all segments of the timestamp
+ * @param bytes returns a new reader of the change list
  */
-public record RoutedChanges(long order, boolean hasPermanentOverflows, boolean editsKeylessTable, ByteReader bytes) {
+public record RoutedChanges(
+        long order, boolean hasPermanentOverflows, boolean editsKeylessTable, Supplier<ByteReader> bytes) {
     /** The order of all conditional transactions, which precede the other transactions of their timestamp. */
     public static final long CONDITIONAL_ORDER = -1;
 
@@ -24,11 +27,19 @@ public record RoutedChanges(long order, boolean hasPermanentOverflows, boolean e
                 reader.readSignedVarint(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readSlice(reader.readInt()));
+                toSource(reader.readSlice(reader.readInt())));
+    }
+
+    RoutedChanges retainIn(StepBuffers buffers) {
+        return new RoutedChanges(order, hasPermanentOverflows, editsKeylessTable, buffers.retainBytes(bytes));
+    }
+
+    private static Supplier<ByteReader> toSource(ByteReader slice) {
+        return () -> new ByteReader(slice.getArray(), slice.getPosition(), slice.getRemaining());
     }
 
     /** Decodes the changes. It may be called repeatedly. */
     public void appendTo(ChangeList changes, ColumnCodec codec, ValuePool pool) {
-        changes.appendEncoded(new ByteReader(bytes.getArray(), bytes.getPosition(), bytes.getRemaining()), codec, pool);
+        changes.appendEncoded(bytes.get(), codec, pool);
     }
 }

@@ -3,11 +3,11 @@ package dev.lockstep.dataflow.write;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WordArray;
 import dev.lockstep.core.Words;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongBigArrayBigList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -20,30 +20,34 @@ import org.jspecify.annotations.Nullable;
  * creation, and retain their handles. An entry is
  *
  * <pre>
- * | writer number, statement index | applied rule count, is present | key | other columns, if they are kept |
+ * | writer number, statement index | applied rule count, was present, is present | key | other columns | their previous version |
  * </pre>
+ *
+ * The other columns are there only if they are kept.
  */
 final class OverlayStore {
     static final int ABSENT = -1;
 
     private static final int STATE_WIDTH = 2;
-    private static final int PREVIOUS_VERSION_OVERHEAD_BYTES = 32;
+    private static final int INITIAL_SLOT_COUNT = 32;
 
     private final ValuePool pool;
     private final int keyWidth;
     private final int[] tableColumns;
     private final long[] probeKey;
-    private final LongBigArrayBigList words = new LongBigArrayBigList();
-    private final Int2ObjectOpenHashMap<long[]> previousVersions = new Int2ObjectOpenHashMap<>();
+    private final int valueWidth;
+    private final WordArray words;
     private final List<@Nullable TransactionEvaluation> writers = new ArrayList<>();
     private final IdentityHashMap<@Nullable TransactionEvaluation, Integer> writerNumbers = new IdentityHashMap<>();
 
     /** Open addressing; a slot holds an entry's number plus 1. */
-    private int[] slots = new int[16];
+    private final WordArray slots;
+
+    private int slotCount = INITIAL_SLOT_COUNT;
 
     private int entryCount;
 
-    OverlayStore(TableDefinition table, boolean keepsValues, ValuePool pool) {
+    OverlayStore(TableDefinition table, boolean keepsValues, ValuePool pool, PoolMemory memory) {
         this.pool = pool;
         List<Integer> key = table.primaryKey();
         keyWidth = key.size();
@@ -51,6 +55,10 @@ final class OverlayStore {
         IntStream others =
                 IntStream.range(0, keepsValues ? table.columns().size() : 0).filter(column -> !key.contains(column));
         tableColumns = Ints.concat(Ints.toArray(key), others.toArray());
+        valueWidth = tableColumns.length - keyWidth;
+        words = new WordArray(memory);
+        slots = new WordArray(memory);
+        slots.ensureCapacity(slotCount);
         getWriterNumber(null);
     }
 
@@ -59,9 +67,7 @@ final class OverlayStore {
     }
 
     long getSizeBytes() {
-        return Long.BYTES * words.size64()
-                + (long) Integer.BYTES * slots.length
-                + previousVersions.size() * ((long) Long.BYTES * tableColumns.length + PREVIOUS_VERSION_OVERHEAD_BYTES);
+        return words.getSizeBytes() + slots.getSizeBytes();
     }
 
     /** Returns the entry with the key of {@code row}, or {@link #ABSENT}. */
@@ -69,67 +75,78 @@ final class OverlayStore {
         for (int column = 0; column < keyWidth; column++) {
             probeKey[column] = row.words[tableColumns[column]];
         }
-        return slots[findSlot()] - 1;
+        return getEntry(findSlot());
     }
 
     /** Returns the entry of the key at {@code row} of {@code keys}. A new entry is an absent row. */
     int findOrAddEntry(Batch keys, int row) {
-        if (entryCount >= slots.length / 2) {
+        if (entryCount >= slotCount / 2) {
             growIndex();
         }
         for (int column = 0; column < keyWidth; column++) {
             probeKey[column] = keys.getWord(column, row);
         }
         int slot = findSlot();
-        if (slots[slot] == 0) {
+        if (getEntry(slot) == ABSENT) {
             long keyOffset = getOffset(addEntry()) + STATE_WIDTH;
-            slots[slot] = entryCount;
+            slots.setWord(slot, entryCount);
             for (int column = 0; column < keyWidth; column++) {
-                words.set(keyOffset + column, probeKey[column]);
+                words.setWord(keyOffset + column, probeKey[column]);
                 pool.retain(probeKey[column]);
             }
         }
-        return slots[slot] - 1;
+        return getEntry(slot);
     }
 
     /** Adds an absent row that no key finds. */
     int addEntry() {
-        for (int index = 0; index < STATE_WIDTH + tableColumns.length; index++) {
-            words.add(0);
-        }
+        words.ensureCapacity(getOffset(entryCount + 1));
         return entryCount++;
     }
 
     void loadRow(int entry, OverlayRow row) {
         long offset = getOffset(entry);
-        long writerWord = words.getLong(offset++);
-        long stateWord = words.getLong(offset++);
+        long writerWord = words.getWord(offset++);
+        long stateWord = words.getWord(offset++);
         row.writer = writers.get((int) (writerWord >>> Integer.SIZE));
         row.writerStatementIndex = (int) writerWord;
-        row.appliedRuleCount = (int) (stateWord >>> 1);
+        row.appliedRuleCount = (int) (stateWord >>> 2);
         row.isPresent = (stateWord & 1) != 0;
-        row.previousWords = previousVersions.get(entry);
+
         Arrays.fill(row.words, 0, row.width, Words.NULL);
         for (int column : tableColumns) {
-            row.words[column] = words.getLong(offset++);
+            row.words[column] = words.getWord(offset++);
         }
+        long[] previousWords = (stateWord & 2) == 0 ? null : Arrays.copyOf(row.words, row.width);
+        for (int index = keyWidth; previousWords != null && index < tableColumns.length; index++) {
+            previousWords[tableColumns[index]] = words.getWord(offset++);
+        }
+        row.previousWords = previousWords;
     }
 
     void storeRow(int entry, OverlayRow row) {
         long offset = getOffset(entry);
-        words.set(offset, (long) getWriterNumber(row.writer) << Integer.SIZE | row.writerStatementIndex);
-        words.set(offset + 1, (long) row.appliedRuleCount << 1 | (row.isPresent ? 1 : 0));
+        words.setWord(offset, (long) getWriterNumber(row.writer) << Integer.SIZE | row.writerStatementIndex);
+        long[] previousWords = row.previousWords;
+        words.setWord(
+                offset + 1,
+                (long) row.appliedRuleCount << 2 | (previousWords == null ? 0 : 2) | (row.isPresent ? 1 : 0));
         for (int index = keyWidth; index < tableColumns.length; index++) {
-            long word = row.words[tableColumns[index]];
-            pool.retain(word);
-            pool.release(words.set(offset + STATE_WIDTH + index, word));
+            replaceWord(offset + STATE_WIDTH + index, row.words[tableColumns[index]]);
+            replaceWord(
+                    offset + STATE_WIDTH + valueWidth + index,
+                    previousWords == null ? 0 : previousWords[tableColumns[index]]);
         }
-        long[] version = row.previousWords;
-        long[] replaced = version == null ? previousVersions.remove(entry) : previousVersions.put(entry, version);
-        for (int column = 0; version != replaced && column < row.width; column++) {
-            pool.retain(version == null ? Words.NULL : version[column]);
-            pool.release(replaced == null ? Words.NULL : replaced[column]);
-        }
+    }
+
+    private void replaceWord(long index, long word) {
+        pool.retain(word);
+        pool.release(words.getWord(index));
+        words.setWord(index, word);
+    }
+
+    private int getEntry(int slot) {
+        return (int) slots.getWord(slot) - 1;
     }
 
     private int getWriterNumber(@Nullable TransactionEvaluation writer) {
@@ -143,12 +160,14 @@ final class OverlayStore {
     }
 
     private void growIndex() {
-        slots = new int[2 * slots.length];
+        slotCount = Math.multiplyExact(2, slotCount);
+        slots.free();
+        slots.ensureCapacity(slotCount);
         for (int entry = 0; entry < entryCount; entry++) {
             for (int column = 0; column < keyWidth; column++) {
                 probeKey[column] = getKeyWord(entry, column);
             }
-            slots[findSlot()] = entry + 1;
+            slots.setWord(findSlot(), entry + 1L);
         }
     }
 
@@ -158,9 +177,9 @@ final class OverlayStore {
         for (long word : probeKey) {
             hash = Hashing.combine(hash, word);
         }
-        int slot = (int) hash & (slots.length - 1);
-        while (slots[slot] != 0 && !hasProbeKey(slots[slot] - 1)) {
-            slot = (slot + 1) & (slots.length - 1);
+        int slot = (int) hash & (slotCount - 1);
+        while (getEntry(slot) != ABSENT && !hasProbeKey(getEntry(slot))) {
+            slot = (slot + 1) & (slotCount - 1);
         }
         return slot;
     }
@@ -174,10 +193,10 @@ final class OverlayStore {
     }
 
     private long getKeyWord(int entry, int column) {
-        return words.getLong(getOffset(entry) + STATE_WIDTH + column);
+        return words.getWord(getOffset(entry) + STATE_WIDTH + column);
     }
 
     private long getOffset(int entry) {
-        return (long) entry * (STATE_WIDTH + tableColumns.length);
+        return (long) entry * (STATE_WIDTH + tableColumns.length + valueWidth);
     }
 }

@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.table.RoutedChanges;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One shard's changes of one statement, from one chunk of a conditional transaction.
@@ -29,7 +30,7 @@ record StatementShare(int order, int statementIndex, int tableId, boolean readsR
     }
 
     /** Consumes the rest of {@code reader}, whose array must stay unchanged. */
-    static List<StatementShare> readShares(ByteReader reader) {
+    static List<StatementShare> readShares(ByteReader reader, UnaryOperator<RoutedChanges> retainer) {
         List<StatementShare> shares = new ArrayList<>();
         while (reader.hasRemaining()) {
             shares.add(new StatementShare(
@@ -37,7 +38,7 @@ record StatementShare(int order, int statementIndex, int tableId, boolean readsR
                     reader.readVarintAsInt(),
                     reader.readVarintAsInt(),
                     reader.readBoolean(),
-                    RoutedChanges.readFrom(reader)));
+                    retainer.apply(RoutedChanges.readFrom(reader))));
         }
         return shares;
     }

@@ -7,6 +7,8 @@ import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.HeapPoolMemory;
+import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -32,7 +34,7 @@ public final class TableOverlay {
     private final TableDefinition table;
     private final StoredRows storedRows;
     private final boolean keepsValues;
-    private final ValuePool pool = new ValuePool();
+    private final ValuePool pool;
     private final OverlayStore store;
     private final KeyNormalizer keyNormalizer;
     private final int[] keyColumns;
@@ -48,10 +50,15 @@ public final class TableOverlay {
 
     /** @param keepsValues whether any change will {@linkplain ChangeKind#readsRows read rows}; otherwise only keys are held */
     public TableOverlay(TableDefinition table, StoredRows storedRows, boolean keepsValues) {
+        this(table, storedRows, keepsValues, new HeapPoolMemory());
+    }
+
+    TableOverlay(TableDefinition table, StoredRows storedRows, boolean keepsValues, PoolMemory memory) {
+        this.pool = new ValuePool(memory);
         this.table = table;
         this.storedRows = storedRows;
         this.keepsValues = keepsValues;
-        store = new OverlayStore(table, keepsValues, pool);
+        store = new OverlayStore(table, keepsValues, pool, memory);
         keyNormalizer = new KeyNormalizer(table);
         keyColumns = Ints.toArray(table.primaryKey());
         row = new OverlayRow(table.columns().size());

@@ -13,12 +13,15 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.NativePoolMemory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +87,7 @@ public final class WriteVote {
 
     /** Returns whether the body of a {@link Section#WRITE_CHANGES} needs the rows of a keyless table. */
     public static boolean editsKeylessTable(ByteReader body) {
-        return editsKeylessTable(StatementShare.readShares(body));
+        return editsKeylessTable(StatementShare.readShares(body, UnaryOperator.identity()));
     }
 
     /** Returns whether the changes that this shard has routed to itself need the rows of a keyless table. */
@@ -108,7 +112,7 @@ public final class WriteVote {
         });
         writers.forEach((shard, writer) -> {
             if (shard == shardIndex) {
-                shares.addAll(StatementShare.readShares(new ByteReader(writer.toByteArray())));
+                shares.addAll(StatementShare.readShares(new ByteReader(writer.toByteArray()), tables::retainChanges));
             } else {
                 outbox.addSection(
                         shard, Section.WRITE_CHANGES, body -> body.writeRaw(writer.getArray(), 0, writer.getSize()));
@@ -128,7 +132,7 @@ public final class WriteVote {
     public void receiveSection(Section section) {
         ByteReader body = section.body();
         switch (section.channel()) {
-            case Section.WRITE_CHANGES -> shares.addAll(StatementShare.readShares(body));
+            case Section.WRITE_CHANGES -> shares.addAll(StatementShare.readShares(body, tables::retainChanges));
             case Section.WRITE_TRANSACTION ->
                 transactions.add(
                         new Transaction(body.readLong(), body.readVarintAsInt(), CommitConditions.readFrom(body)));
@@ -156,7 +160,9 @@ public final class WriteVote {
                     .forEach(transaction -> transaction.shares.forEach(share -> tables.addChanges(share.changes())));
             return true;
         }
-        evaluateTransactions();
+        try (Allocator allocator = new Allocator(tables.getMemoryBudget())) {
+            evaluateTransactions(createOverlays(new NativePoolMemory(allocator)));
+        }
         sendVote(outbox);
         hasVoted = true;
         return false;
@@ -183,8 +189,7 @@ public final class WriteVote {
         }
     }
 
-    private void evaluateTransactions() {
-        Map<Integer, TableOverlay> overlays = createOverlays();
+    private void evaluateTransactions(Map<Integer, TableOverlay> overlays) {
         ChangeList changes = new ChangeList();
         ColumnCodec codec = new ColumnCodec();
         ValuePool changePool = new ValuePool();
@@ -221,13 +226,15 @@ public final class WriteVote {
         overlays.values().forEach(TableOverlay::finishStatements);
     }
 
-    private Map<Integer, TableOverlay> createOverlays() {
+    private Map<Integer, TableOverlay> createOverlays(PoolMemory memory) {
         Map<Integer, Boolean> readsRowsByTable = new HashMap<>();
         shares.forEach(share -> readsRowsByTable.merge(share.tableId(), share.readsRows(), Boolean::logicalOr));
         Map<Integer, TableOverlay> overlays = new TreeMap<>();
         readsRowsByTable.forEach((tableId, readsRows) -> {
             BaseTable table = tables.getTable(tableId);
-            overlays.put(tableId, new TableOverlay(table.getDefinition(), new ShardRows(table, shardPool), readsRows));
+            overlays.put(
+                    tableId,
+                    new TableOverlay(table.getDefinition(), new ShardRows(table, shardPool), readsRows, memory));
         });
         return overlays;
     }

@@ -79,7 +79,7 @@ public final class ReplayService {
 
     private void closeIdleReplays() {
         replays.values().removeIf(replay -> {
-            boolean isIdle = replay.getIdleMillis() > IDLE_TIMEOUT_MILLIS;
+            boolean isIdle = replay.isClosed() || replay.getIdleMillis() > IDLE_TIMEOUT_MILLIS;
             if (isIdle) {
                 replay.close();
             }

@@ -20,6 +20,7 @@ import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.checkpoint.GroupManifest;
@@ -35,12 +36,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds a {@link TableReplay} its checkpoint, and then the log as far as reads ask for. Call it on the event loop. */
 final class ShardReplay {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplay.class);
     private static final int READ_AHEAD_PART_COUNT = 4;
     private static final int FETCH_RECORD_COUNT = 256;
     private static final long MAX_BATCH_BYTES = 8 << 20;
+
+    /** A replay holds a timestamp's whole input on the heap, and each shard of a worker may have one. */
+    private static final long MAX_TIMESTAMP_BYTES =
+            Math.max(2 * MAX_BATCH_BYTES, Runtime.getRuntime().maxMemory() / 64);
+
     private static final Duration FETCH_RETRY_DELAY = Duration.ofMillis(500);
 
     private final Environment environment;
@@ -52,9 +61,10 @@ final class ShardReplay {
     private long appliedTimestamp;
     private long targetTimestamp;
     private long lastReadMillis;
+    private long oversizedTimestamp;
     private boolean isRestored;
     private boolean isApplying;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     /** Confined to {@link #executor}. */
     private @Nullable TableReplay table;
@@ -86,6 +96,14 @@ final class ShardReplay {
     /** Returns a page, or throws UNAVAILABLE while the replay is on its way to the request's timestamp. */
     CompletableFuture<ReadPage> readPage(ReadRequest request) {
         lastReadMillis = environment.getClock().getMonotonicMillis();
+        if (oversizedTimestamp > 0 && request.timestamp() > targetTimestamp) {
+            throw LockstepException.format(
+                    ErrorCode.TIMESTAMP_COMPACTED,
+                    "the table cannot be rebuilt as of timestamp=%d after a recovery, because timestamp=%d has over %d bytes of input",
+                    request.timestamp(),
+                    oversizedTimestamp,
+                    MAX_TIMESTAMP_BYTES);
+        }
         targetTimestamp = Math.max(targetTimestamp, request.timestamp());
         fetchRecords();
         if (!isRestored || appliedTimestamp < request.timestamp()) {
@@ -105,6 +123,10 @@ final class ShardReplay {
             }
         });
         return result;
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     long getIdleMillis() {
@@ -175,10 +197,16 @@ final class ShardReplay {
             if (record.previousTimestamp() < targetTimestamp
                     && record.timestamp() <= maxTimestamp
                     && sizeBytes < MAX_BATCH_BYTES) {
-                batch.add(record);
-                sizeBytes += record.entries().stream()
+                long recordBytes = record.entries().stream()
                         .mapToLong(InputEntry::getSizeBytes)
                         .sum();
+                if (recordBytes > MAX_TIMESTAMP_BYTES) {
+                    oversizedTimestamp = record.timestamp();
+                    targetTimestamp = record.previousTimestamp();
+                    break;
+                }
+                batch.add(record);
+                sizeBytes += recordBytes;
             }
         }
         return batch;
@@ -229,7 +257,20 @@ final class ShardReplay {
     /** Runs {@code task} on the replay's thread, and the callback that it returns on the event loop. */
     private void submitTask(Supplier<Runnable> task) {
         if (!isClosed) {
-            executor.execute(() -> environment.getScheduler().execute(task.get()));
+            executor.execute(() -> runTask(task));
+        }
+    }
+
+    /** Corrupt state closes the replay. The reads in progress time out, and their retries start a new one. */
+    private void runTask(Supplier<Runnable> task) {
+        try {
+            if (!isClosed) {
+                environment.getScheduler().execute(task.get());
+            }
+        } catch (CorruptStateException corruption) {
+            LOGGER.error("Discarding the state of a replay: {}", corruption.getMessage());
+            isClosed = true;
+            environment.getScheduler().execute(this::close);
         }
     }
 
