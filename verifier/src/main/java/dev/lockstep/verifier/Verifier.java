@@ -39,7 +39,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -159,7 +158,7 @@ public final class Verifier {
                 ? null
                 : new FaultInjector(
                         cluster.get(), context, createRandom(), settings.faults(), settings.recoveryTimeout());
-        startClients(observers, writers, () -> injector != null && injector.isDdlSuspended());
+        startClients(observers, writers);
         long startNanos = System.nanoTime();
         while (trafficNanos < settings.duration().toNanos()) {
             Thread.sleep(
@@ -177,7 +176,7 @@ public final class Verifier {
         trafficNanos = System.nanoTime() - startNanos;
     }
 
-    private void startClients(ActorGroup observers, ActorGroup writers, BooleanSupplier isDdlSuspended) {
+    private void startClients(ActorGroup observers, ActorGroup writers) {
         for (int index = 0; index < settings.clientCount(); index++) {
             writers.startActor(new Producer(
                     context, workload, createRandom(), settings.transactionsPerSecond() / settings.clientCount()));
@@ -192,7 +191,7 @@ public final class Verifier {
         }
         writers.startActor(new RefusalProbe(context, createRandom()));
         observers.startActor(new EndpointProbe(context, createRandom()));
-        writers.startActor(new ViewDefiner(context, createRandom(), isDdlSuspended));
+        writers.startActor(new ViewDefiner(context, createRandom()));
     }
 
     private void finishHistory(ActorGroup observers, ActorGroup writers, CheckerLoop loop)

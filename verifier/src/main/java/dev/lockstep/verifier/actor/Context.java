@@ -77,7 +77,7 @@ public record Context(
         long lowerTimestamp = history.getKnownTimestamp();
         ReadRequest.Result result = gateway.getHttp().readRelations(request);
         recordRead("a strict read on " + gateway, lowerTimestamp, result);
-        timing.recordStrictRead(System.nanoTime());
+
         return result.timestamp();
     }
 

@@ -57,9 +57,9 @@ public final class Reader implements Actor {
             new RequestRetrier(context, random)
                     .retryUntilAnswered(
                             "a read of %s AS OF %d".formatted(request.selections(), request.timestamp()),
-                            (gateway, timeout) -> sendRequest(request, gateway, timeout));
+                            gateway -> sendRequest(request, gateway));
         } else {
-            sendRequest(request, context.pickGateway(random), Context.READ_TIMEOUT);
+            sendRequest(request, context.pickGateway(random));
         }
     }
 
@@ -79,11 +79,11 @@ public final class Reader implements Actor {
         return random.nextInt(20) == 0 && context.canScanTables() ? selection.toAdHoc() : selection;
     }
 
-    private void sendRequest(ReadRequest request, Gateway gateway, Duration timeout)
-            throws IOException, InterruptedException {
+    private void sendRequest(ReadRequest request, Gateway gateway) throws IOException, InterruptedException {
         boolean usesSql = random.nextBoolean();
         String source = "a %s read over %s on %s".formatted(mode, usesSql ? "SQL" : "HTTP", gateway);
-        try (ReadConnection connection = usesSql ? gateway.openSql(timeout) : gateway.openHttp(timeout)) {
+        try (ReadConnection connection =
+                usesSql ? gateway.openSql(Context.READ_TIMEOUT) : gateway.openHttp(Context.READ_TIMEOUT)) {
             long lowerTimestamp = findLowerTimestamp(request, connection);
             try {
                 Stopwatch stopwatch = Stopwatch.createStarted();
@@ -135,9 +135,7 @@ public final class Reader implements Actor {
                             "%s used timestamp=%d, expected %d"
                                     .formatted(source, result.timestamp(), request.timestamp()));
         }
-        if (mode == ReadRequest.Mode.STRICT) {
-            context.timing().recordStrictRead(System.nanoTime());
-        }
+
         context.recordRead(source, lowerTimestamp, result);
         lastTimestamp = Math.max(lastTimestamp, result.timestamp());
     }

@@ -16,24 +16,22 @@ record RequestRetrier(Context context, Random random) {
     private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(20);
 
     interface Request {
-        void sendRequest(Gateway gateway, Duration timeout) throws IOException, InterruptedException;
+        void sendRequest(Gateway gateway) throws IOException, InterruptedException;
     }
 
     void retryUntilAnswered(String description, Request request) throws IOException, InterruptedException {
         long servingSinceNanos = System.nanoTime();
-        // The first attempt soon leaves a paused gateway. The later ones wait for a slow answer, which is no refusal.
-        for (Duration timeout = Context.READ_TIMEOUT; ; timeout = MAX_REFUSAL_DURATION) {
+        while (true) {
             Gateway gateway = context.pickGateway(random);
             try {
-                request.sendRequest(gateway, timeout);
+                request.sendRequest(gateway);
                 return;
             } catch (IOException failure) {
                 RequestException.throwIfPermanent(failure);
                 context.findings().incrementCount("retryable_failures");
                 if (!isServing(gateway)) {
                     servingSinceNanos = System.nanoTime();
-                } else if (System.nanoTime() - servingSinceNanos > MAX_REFUSAL_DURATION.toNanos()
-                        && context.timing().getServingDuration().compareTo(MAX_REFUSAL_DURATION) > 0) {
+                } else if (System.nanoTime() - servingSinceNanos > MAX_REFUSAL_DURATION.toNanos()) {
                     context.findings()
                             .addViolation(
                                     Promise.RECOVERY,

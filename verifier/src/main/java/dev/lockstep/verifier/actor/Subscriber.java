@@ -69,10 +69,7 @@ public final class Subscriber implements Actor {
         }
         if (!state.hasSnapshot() || random.nextInt(5) == 0) {
             followFeed(
-                    FeedState.createEmpty(context.pickSelections(random)),
-                    context.pickGateway(random),
-                    Context.READ_TIMEOUT,
-                    this::setState);
+                    FeedState.createEmpty(context.pickSelections(random)), context.pickGateway(random), this::setState);
         } else {
             resumeFeed(() -> state, this::setState);
         }
@@ -93,10 +90,10 @@ public final class Subscriber implements Actor {
         new RequestRetrier(context, random)
                 .retryUntilAnswered(
                         "a feed that resumes " + initialState.get(),
-                        (gateway, timeout) -> followFeed(initialState.get(), gateway, timeout, listener));
+                        gateway -> followFeed(initialState.get(), gateway, listener));
     }
 
-    private void followFeed(FeedState initialState, Gateway gateway, Duration timeout, Consumer<FeedState> listener)
+    private void followFeed(FeedState initialState, Gateway gateway, Consumer<FeedState> listener)
             throws IOException, InterruptedException {
         Transport transport = Transport.values()[random.nextInt(Transport.values().length)];
         FeedRequest request = new FeedRequest(
@@ -109,7 +106,7 @@ public final class Subscriber implements Actor {
         long lowerTimestamp = initialState.hasSnapshot() ? 0 : context.history().getKnownTimestamp();
 
         FeedState current = initialState;
-        try (Feed feed = openFeed(gateway, transport, request, timeout)) {
+        try (Feed feed = openFeed(gateway, transport, request)) {
             if (random.nextInt(20) == 0) {
                 context.findings().incrementCount("feed_consumer_pauses");
                 Thread.sleep(MAX_CONNECTION_DURATION);
@@ -136,11 +133,11 @@ public final class Subscriber implements Actor {
         }
     }
 
-    private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request, Duration timeout)
+    private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request)
             throws IOException, InterruptedException {
         return transport == Transport.EVENT_STREAM
-                ? gateway.getHttp().openFeed(request, random.nextBoolean(), timeout)
-                : gateway.openSql(timeout).openFeed(request, transport == Transport.CURSOR);
+                ? gateway.getHttp().openFeed(request, random.nextBoolean(), Context.READ_TIMEOUT)
+                : gateway.openSql(Context.READ_TIMEOUT).openFeed(request, transport == Transport.CURSOR);
     }
 
     private FeedState recordEvent(String source, long lowerTimestamp, FeedState previous, FeedEvent event) {

@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -29,22 +28,18 @@ public final class ViewDefiner implements Actor {
 
     private final Context context;
     private final Random random;
-    private final BooleanSupplier isPaused;
+
     private final Deque<String> undroppedNames = new ArrayDeque<>();
 
-    /** {@code isPaused} holds back DDL, which would restart a change of the cluster's layout. */
-    public ViewDefiner(Context context, Random random, BooleanSupplier isPaused) {
+    public ViewDefiner(Context context, Random random) {
         this.context = context;
         this.random = random;
-        this.isPaused = isPaused;
     }
 
     @Override
     public void runStep() throws IOException, InterruptedException {
         Thread.sleep(random.nextLong(MAX_STEP_DELAY.toMillis()));
-        if (isPaused.getAsBoolean()) {
-            return;
-        }
+
         while (!undroppedNames.isEmpty()) {
             executeDdl("DROP MATERIALIZED VIEW IF EXISTS " + undroppedNames.getFirst());
             undroppedNames.removeFirst();

@@ -15,7 +15,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -30,7 +29,7 @@ import java.util.stream.Collectors;
 public final class FaultInjector {
     private static final Duration RESIZE_TIMEOUT = Duration.ofMinutes(6);
     private static final Duration WORKER_DRAIN_TIMEOUT = Duration.ofMinutes(4);
-    private static final Duration RESIZE_DDL_DURATION = Duration.ofSeconds(15);
+
     private static final int MAX_CHECKPOINT_OFFSET_MILLIS = 200;
     private static final ImmutableList<Fault> NODE_FAULTS =
             ImmutableList.of(Fault.KILL, Fault.PAUSE, Fault.EMPTY_DISK, Fault.OLD_DISK);
@@ -51,7 +50,6 @@ public final class FaultInjector {
     private final NodeFaults nodeFaults;
     private final List<Step> steps = new ArrayList<>();
     private LocalCluster.Status status;
-    private volatile OptionalLong resizeStartNanos = OptionalLong.empty();
 
     public FaultInjector(
             LocalCluster cluster, Context context, Random random, Set<Fault> faults, Duration recoveryTimeout)
@@ -64,11 +62,6 @@ public final class FaultInjector {
         this.nodeFaults = new NodeFaults(cluster, random, context.findings());
         this.status = cluster.getStatus();
         var _ = cluster.findUnexpectedExits(status);
-    }
-
-    /** Each catalog change restarts a rescaling, so DDL may overlap only its beginning. */
-    public boolean isDdlSuspended() {
-        return resizeStartNanos.stream().anyMatch(nanos -> System.nanoTime() - nanos > RESIZE_DDL_DURATION.toNanos());
     }
 
     /** Returns once the cluster is healthy again. */
@@ -197,7 +190,7 @@ public final class FaultInjector {
     }
 
     private void resizeCluster() throws IOException, InterruptedException, TimeoutException {
-        resizeStartNanos = OptionalLong.of(System.nanoTime());
+
         int groupCount = status.getReplicaGroupCount();
         cluster.startNodes(
                 "--workers=" + (countNodes(Node.Role.WORKER) + 2),
@@ -209,7 +202,7 @@ public final class FaultInjector {
                 RESIZE_TIMEOUT,
                 "the cluster had grown");
         drainNode(pickNode(Node.Role.LOG), recoveryTimeout);
-        resizeStartNanos = OptionalLong.of(System.nanoTime());
+
         for (Node worker : pickReplicaGroup()) {
             drainNode(worker, WORKER_DRAIN_TIMEOUT);
         }
@@ -217,7 +210,6 @@ public final class FaultInjector {
                 next -> next.getReplicaGroupCount() == groupCount && !next.isResizing(),
                 RESIZE_TIMEOUT,
                 "the cluster had shrunk");
-        resizeStartNanos = OptionalLong.empty();
     }
 
     private void drainNode(Node node, Duration timeout) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.lockstep.verifier.history;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,7 +10,7 @@ import org.HdrHistogram.Histogram;
 
 /** When timestamps first reached any subscriber; from that, visible latency and stalls. Thread-safe. */
 public final class Timing {
-    private static final long MAX_STRICT_READ_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final int RETAINED_TIMESTAMP_COUNT = 100_000;
 
     /** Latency runs from a transaction's acknowledgment to the first receipt of its timestamp. */
@@ -34,8 +33,6 @@ public final class Timing {
     private Period total = new Period();
     private Period interval = new Period();
     private long recentMaxStallNanos;
-    private long strictReadNanos = System.nanoTime();
-    private long servingSinceNanos = strictReadNanos;
 
     public synchronized void recordReceipt(long timestamp, long nanos) {
         if (receiptNanosByTimestamp.ceilingKey(timestamp) != null) {
@@ -46,18 +43,6 @@ public final class Timing {
         if (receiptNanosByTimestamp.size() > RETAINED_TIMESTAMP_COUNT) {
             receiptNanosByTimestamp.pollFirstEntry();
         }
-    }
-
-    public synchronized void recordStrictRead(long nanos) {
-        if (nanos - strictReadNanos > MAX_STRICT_READ_GAP_NANOS) {
-            servingSinceNanos = nanos;
-        }
-        strictReadNanos = nanos;
-    }
-
-    /** Returns for how long, up to the latest strict read, such reads have succeeded without a gap of several seconds. */
-    public synchronized Duration getServingDuration() {
-        return Duration.ofNanos(strictReadNanos - servingSinceNanos);
     }
 
     /** Returns the longest stall since the previous call. */
