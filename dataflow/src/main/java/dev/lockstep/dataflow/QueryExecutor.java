@@ -1,10 +1,8 @@
 package dev.lockstep.dataflow;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.OperatorFactory;
@@ -12,6 +10,7 @@ import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.operator.ConstantOperator;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.FailureListener;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.dataflow.runtime.Scratch;
@@ -55,12 +54,12 @@ public final class QueryExecutor implements AutoCloseable {
         context = new ShardContext(
                 0,
                 1,
-                ResourceLimits.DEFAULT,
+                () -> ResourceLimits.DEFAULT,
                 store,
                 new Scratch(),
                 new ErrorCounts(store),
                 new OperatorTimer(),
-                () -> WorkBudget.chargeCurrent(Scratch.CHUNK_ROWS * WorkBudget.UNITS_PER_ROW));
+                FailureListener.ABORT);
         OperatorFactory factory = new OperatorFactory(context, new Outboxes(1, pool), null);
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         for (PhysicalNode node : plan.nodes()) {
@@ -96,10 +95,7 @@ public final class QueryExecutor implements AutoCloseable {
         for (int stage = 0; stage < graph.getStageCount(); stage++) {
             graph.finishStage(stage);
         }
-        if (!context.errors().listFailedOwners().isEmpty()) {
-            throw new LockstepException(
-                    ErrorCode.LIMIT_EXCEEDED, "the query has too many intermediate rows for " + context.limits());
-        }
+
         List<ViewError> errors = ViewErrors.listErrors(graph, context.errors());
         if (!errors.isEmpty()) {
             throw new LockstepException(

@@ -6,11 +6,12 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
 import dev.lockstep.dataflow.exchange.Section;
-import dev.lockstep.dataflow.graph.FailureTracker;
+import dev.lockstep.dataflow.graph.BackfillScheduler;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.PlanState;
@@ -23,10 +24,12 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
-import dev.lockstep.dataflow.runtime.HeapGuard;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
@@ -37,6 +40,7 @@ import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +59,6 @@ import org.jspecify.annotations.Nullable;
  * Between steps the state is exactly that of the last timestamp; reads, checkpoints and statistics run only then.
  */
 public final class Shard implements AutoCloseable {
-    /** Agreeing on the end of a backfill takes a payload to the coordinator and one back. */
-    private static final int MIN_BACKFILL_STAGE_COUNT = 3;
 
     private static final int COORDINATOR_INDEX = 0;
 
@@ -71,16 +73,14 @@ public final class Shard implements AutoCloseable {
     private final Outboxes outboxes;
     private final Outbox voteOutbox;
     private final PlanManager plans;
-    private final FailureTracker failures;
+    private final ShardControl control;
     private final ViewChecksums checksums;
     private List<InputSegment> segments = List.of();
-    private @Nullable HeapGuard heapGuard;
+
     private int stageCount;
     private int nextStage;
     private @Nullable WriteVote vote;
     private int voteStageCount;
-    private int finishedBackfillCount;
-    private boolean isSwitchAgreed;
 
     /** Creates an empty shard with the empty catalog. */
     public Shard(ShardConfiguration configuration) {
@@ -100,18 +100,21 @@ public final class Shard implements AutoCloseable {
         outboxes = new Outboxes(shardCount, store.getPool());
         voteOutbox = new Outbox(shardCount);
         ShardContext context = new ShardContext(
-                shardIndex, shardCount, configuration.limits(), store, new Scratch(), errors, timer, () -> {});
+                shardIndex, shardCount, this::getLimits, store, new Scratch(), errors, timer, this::reportFailure);
         plans = new PlanManager(context, tables, reader, outboxes);
-        failures = new FailureTracker(context, plans);
+        control = new ShardControl(context, plans, configuration.backfillRowsPerStep(), planState.control());
         plans.restoreState(planState, isRescaled);
         checksums = new ViewChecksums(store, plans.getActiveCatalog().getVersion());
-        failures.applyFailures();
+        control.restoreFailures(planState.control().unloggedFailures());
         reader.recordErrors(listErrors());
     }
 
     /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may backfill. */
     public boolean needsDeferredParts(StepInput input) {
-        return (input.catalog() != null || plans.isBackfilling()) && !tables.isLoaded();
+        return (input.catalog() != null
+                        || plans.isBackfilling()
+                        || !input.control().failures().isEmpty())
+                && !tables.isLoaded();
     }
 
     /** Returns whether {@link #runStage} must wait for more of {@link ShardRestorer#getDeferredParts}. */
@@ -145,24 +148,15 @@ public final class Shard implements AutoCloseable {
         segments = configuration.shardIndex() == 0
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
                 : input.segments();
-        if (input.catalog() != null) {
-            plans.beginChange(input.catalog());
-        }
-        if (!input.failedOperators().isEmpty()) {
-            failures.failOperators(input.failedOperators());
-        }
-        if (heapGuard != null) {
-            heapGuard.reset();
-        }
+        control.beginStep(input);
 
-        stageCount = plans.isBackfilling() ? MIN_BACKFILL_STAGE_COUNT : 0;
+        stageCount = plans.isBackfilling() ? BackfillScheduler.MIN_STAGE_COUNT : 0;
         for (Graph graph : plans.getGraphs()) {
             stageCount = Math.max(stageCount, graph.getStageCount());
         }
         nextStage = 0;
         voteStageCount = 0;
-        finishedBackfillCount = 0;
-        isSwitchAgreed = false;
+
         return stageCount;
     }
 
@@ -176,6 +170,14 @@ public final class Shard implements AutoCloseable {
     public byte[] @Nullable [] runStage(int stage, List<byte[]> inbox) {
         checkState(stage == nextStage && hasNextStage(), "stage=%s is not the next stage, %s", stage, nextStage);
         nextStage++;
+        byte[] @Nullable [] payloads = control.runWork(() -> processInbox(stage, inbox));
+        if (!control.isSupervised() && hasNextStage()) {
+            control.completeStage(payloads, false);
+        }
+        return payloads;
+    }
+
+    private byte[] @Nullable [] processInbox(int stage, List<byte[]> inbox) {
 
         inbox.forEach(prefetcher::prefetchArray);
         for (byte[] payload : inbox) {
@@ -199,20 +201,13 @@ public final class Shard implements AutoCloseable {
         Outbox outbox = outboxes.getOutbox(stage);
         if (stage == 0) {
             routeSegments(outbox);
-            planBackfill(outbox);
+            control.planBackfill(outbox);
         } else if (stage == PhysicalNode.SOURCE_STAGE) {
-            coordinateSwitch(outbox);
-            tables.apply(plans::pushTableDelta);
+            control.getBackfills().announceActivation(outbox);
+            tables.apply(control::pushTableDelta);
         }
         plans.finishStage(stage);
-        if (hasNextStage()) {
-            failures.announceFailures(stage, outbox);
-        }
-        byte[] @Nullable [] payloads = outbox.takePayloads();
-        if (heapGuard != null) {
-            heapGuard.checkPayloads(payloads);
-        }
-        return payloads;
+        return outbox.takePayloads();
     }
 
     /**
@@ -220,25 +215,25 @@ public final class Shard implements AutoCloseable {
      * for a stage's payloads; {@link #finishStep} runs the rest.
      */
     public boolean runDeferredOperator() {
-        return plans.getActiveGraph().flushDeferredOperator();
+        return control.runWork(plans.getActiveGraph()::flushDeferredOperator);
     }
 
     /** Ends the timestamp, after its last stage. */
     public StepOutput finishStep() {
         checkState(stageCount > 0 && !hasNextStage(), "stage=%s has not run", nextStage);
         stageCount = 0;
-        plans.getActiveGraph().flushDeferredOperators();
-        failures.applyFailures();
+        if (!control.isSupervised()) {
+            control.completeStage(new byte[0][], true);
+        }
         List<ViewDelta> deltas = new ArrayList<>();
-        plans.getActiveGraph().getSinks().forEach(sink -> sink.takeDeltas(deltas));
+        plans.getActiveGraph().takeFlushedSinks().forEach(sink -> sink.takeDeltas(deltas));
+        Set<Integer> failedViewIds = control.getFailures().listFailedViews().keySet();
+        deltas.removeIf(delta -> failedViewIds.contains(delta.viewId()));
         if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
             deltas.add(vote.encodeOutcomes());
         }
         vote = null;
-        if (isSwitchAgreed) {
-            plans.switchPlan();
-            failures.applyFailures();
-        }
+        control.finishStep();
         List<ViewError> viewErrors = listErrors();
         reader.recordErrors(viewErrors);
         plans.releaseRetiredOperators();
@@ -282,7 +277,10 @@ public final class Shard implements AutoCloseable {
         checkBetweenSteps();
         checksums.saveSums();
         return new CheckpointWriter(
-                store, configuration.getRange(), base, plans.getState().encode());
+                store,
+                configuration.getRange(),
+                base,
+                plans.getState(control.getState()).encode());
     }
 
     /** Notes that the other replica writes a checkpoint of the last timestamp, so that the next can be incremental. */
@@ -298,18 +296,39 @@ public final class Shard implements AutoCloseable {
 
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
     public void enableProfiling() {
-        timer.enable();
+        timer.setClock(System::nanoTime);
     }
 
-    /** Makes a step throw {@link HeapGuard.HeapExhaustedException} before an operator exhausts the heap. */
-    public void setHeapGuard(HeapGuard guard) {
-        heapGuard = guard;
-        timer.setHeapGuard(guard, store.getPool());
+    public ShardControl getControl() {
+        return control;
+    }
+
+    /** Returns the names of the tables' and the operators' state, or without {@code includesBackfill} only of the active plan's. */
+    List<String> listStateNames(boolean includesBackfill) {
+        List<String> names = new ArrayList<>();
+        getLatestCatalog().getTables().forEach(table -> names.add(BaseTable.getStateName(table.id())));
+        for (StreamOperator operator : includesBackfill
+                ? plans.listOperators()
+                : plans.getActiveGraph().getOperators().values()) {
+            if (!operator.hasFailed()) {
+                operator.getContext().getTables().forEach(table -> names.add(table.getName()));
+                operator.getContext().getDeltaTables().forEach(table -> names.add(table.getName()));
+            }
+        }
+        return names;
+    }
+
+    private ResourceLimits getLimits() {
+        return control.isReplayingRelease() ? ResourceLimits.DEFAULT : configuration.limits();
+    }
+
+    private void reportFailure(StreamOperator operator, String message) {
+        control.reportFailure(operator, message);
     }
 
     public ShardStatistics getStatistics() {
         checkBetweenSteps();
-        return ShardStatistics.collect(store, tables, plans);
+        return ShardStatistics.collect(store, tables, plans, control.collectViewUsage());
     }
 
     /** Frees the native memory. */
@@ -320,7 +339,10 @@ public final class Shard implements AutoCloseable {
 
     private List<ViewError> listErrors() {
         return unavailableTables.addErrors(
-                ViewErrors.listErrors(plans.getActiveGraph(), errors), getActiveCatalog(), getLatestCatalog());
+                ViewErrors.listErrors(
+                        plans.getActiveGraph(), errors, control.getFailures().listFailedViews()),
+                getActiveCatalog(),
+                getLatestCatalog());
     }
 
     private void routeSegments(Outbox outbox) {
@@ -346,32 +368,14 @@ public final class Shard implements AutoCloseable {
         return vote;
     }
 
-    private void planBackfill(Outbox outbox) {
-        if (!plans.planBackfill(configuration.backfillRowsPerStep())) {
-            return;
-        }
-        if (configuration.shardIndex() == COORDINATOR_INDEX) {
-            finishedBackfillCount++;
-        } else {
-            outbox.addSection(COORDINATOR_INDEX, Section.BACKFILL_DONE, body -> {});
-        }
-    }
-
-    private void coordinateSwitch(Outbox outbox) {
-        if (finishedBackfillCount == configuration.shardCount()) {
-            isSwitchAgreed = true;
-            outbox.broadcastSection(COORDINATOR_INDEX, Section.SWITCH_PLAN, body -> {});
-        }
-    }
-
     private void receiveSection(Section section) {
         switch (section.channel()) {
             case Section.TABLE_CHANGES -> tables.receive(section.body());
             case Section.WRITE_TRANSACTION, Section.WRITE_CHANGES, Section.WRITE_VOTE ->
                 openVote().receiveSection(section);
-            case Section.BACKFILL_DONE -> finishedBackfillCount++;
-            case Section.SWITCH_PLAN -> isSwitchAgreed = true;
-            case Section.OPERATOR_FAILED -> failures.receiveFailure(section.body());
+            case Section.BACKFILL_DONE -> control.getBackfills().receiveReport(section.body());
+            case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
+            case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
             default -> plans.receiveSection(section);
         }
     }

@@ -5,13 +5,13 @@ import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
 
 /**
- * A shard's position and limits. Replicas must agree on everything but the memory budget.
+ * A shard's position and limits. Without control records, replicas must agree on the limits.
  *
- * @param backfillRowsPerStep about how many existing rows a backfill reads at each timestamp
+ * @param backfillRowsPerStep about the most existing rows that a backfill reads at a timestamp
  */
 public record ShardConfiguration(
         int shardIndex, int shardCount, MemoryBudget memoryBudget, ResourceLimits limits, int backfillRowsPerStep) {
-    private static final int DEFAULT_BACKFILL_ROWS_PER_STEP = 32_768;
+    public static final int DEFAULT_BACKFILL_ROWS_PER_STEP = 32_768;
 
     public static ShardConfiguration of(int shardIndex, int shardCount) {
         return of(shardIndex, shardCount, MemoryBudget.createUnlimited());

@@ -2,6 +2,8 @@ package dev.lockstep.dataflow;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.state.StateStore;
@@ -9,6 +11,8 @@ import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.PartQueue;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Builds a shard from a checkpoint that any number of shards wrote. Pass the bytes of {@link #getParts} to {@link
@@ -50,7 +54,23 @@ public final class ShardRestorer implements AutoCloseable {
         checkState(isComplete() && !isFinished, "parts are missing, or the shard was returned already");
         isFinished = true;
         PlanState planState = PlanState.decode(restorer.getSources().getFirst().metadata());
-        return new Shard(configuration, store, planState, restorer.isRescaled());
+        Shard shard = new Shard(configuration, store, planState, restorer.isRescaled());
+        checkStateNames(shard.listStateNames(!restorer.isRescaled()));
+        return shard;
+    }
+
+    /** The store creates what it lacks, and a view over such empty state would be wrong without any error. */
+    private void checkStateNames(List<String> expectedNames) {
+        Set<String> missingNames = new TreeSet<>(expectedNames);
+        for (CheckpointManifest manifest : restorer.getSources()) {
+            manifest.tables().forEach(table -> missingNames.remove(table.name()));
+            manifest.logs().forEach(log -> missingNames.remove(log.name()));
+        }
+        if (!missingNames.isEmpty()) {
+            store.close();
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED, "the checkpoint lacks stateNames=%s", missingNames);
+        }
     }
 
     /** Frees the memory, unless the shard has taken it over. */

@@ -7,8 +7,6 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.plan.catalog.CatalogTable;
-import dev.lockstep.state.DeltaTable;
-import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,35 +21,31 @@ import java.util.TreeMap;
  * @param operators the operators of the active plan and of a running backfill
  */
 public record ShardStatistics(
-        long sizeBytes, Map<Integer, Long> relationSizeBytes, List<OperatorStatistics> operators) {
+        long sizeBytes,
+        Map<Integer, Long> relationSizeBytes,
+        List<OperatorStatistics> operators,
+        Map<Integer, ViewUsage> usageByView) {
     /**
      * The state of one operator.
      *
      * @param stateName the fingerprint of the plan node, after a prefix if the operator is a backfill's duplicate
      * @param inputRowCount the rows received since this process created the operator
-     * @param selfNanos the time spent in the operator since {@link Shard#enableProfiling}
+     * @param selfNanos the time spent in the operator on a worker, or since {@link Shard#enableProfiling}
      */
     public record OperatorStatistics(
             String stateName, long rowCount, long sizeBytes, long inputRowCount, long selfNanos) {
         static OperatorStatistics collect(StreamOperator operator) {
-            List<RowTable> tables = operator.getContext().getTables();
-            List<DeltaTable> deltaTables = operator.getContext().getDeltaTables();
             return new OperatorStatistics(
                     operator.getContext().getStateName(),
-                    tables.stream().mapToLong(RowTable::getRowCount).sum()
-                            + deltaTables.stream()
-                                    .mapToLong(DeltaTable::getRowCount)
-                                    .sum(),
-                    tables.stream().mapToLong(RowTable::getSizeBytes).sum()
-                            + deltaTables.stream()
-                                    .mapToLong(DeltaTable::getSizeBytes)
-                                    .sum(),
+                    operator.getContext().getRowCount(),
+                    operator.getContext().getSizeBytes(),
                     operator.getInputRowCount(),
-                    operator.getSelfNanos());
+                    operator.getUsage().getTotalNanos());
         }
     }
 
-    static ShardStatistics collect(StateStore store, BaseTables tables, PlanManager plans) {
+    static ShardStatistics collect(
+            StateStore store, BaseTables tables, PlanManager plans, Map<Integer, ViewUsage> usageByView) {
         Map<Integer, Long> relationSizes = new TreeMap<>();
         for (CatalogTable table : plans.getLatestCatalog().getTables()) {
             relationSizes.put(table.id(), tables.getTable(table.id()).getSizeBytes());
@@ -65,6 +59,7 @@ public record ShardStatistics(
                         .forEach(viewId -> relationSizes.merge(viewId, statistics.sizeBytes(), Long::sum));
             }
         }
-        return new ShardStatistics(store.getSizeBytes() + store.getPool().getSizeBytes(), relationSizes, operators);
+        return new ShardStatistics(
+                store.getSizeBytes() + store.getPool().getSizeBytes(), relationSizes, operators, usageByView);
     }
 }

@@ -1,8 +1,8 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments this shard's share of the timestamp's segments; each is given to exactly one shard
  * @param catalog the catalog that is set at this timestamp, before its transactions; the same on all shards
- * @param failedOperators the state names of operators that fail as if they had exceeded a limit; the same on all shards
+ * @param control the log's decisions at this timestamp; the same on all shards
  */
 public record StepInput(
         long timestamp,
         List<InputSegment> segments,
         @Nullable Catalog catalog,
-        Set<String> failedOperators) {
+        ControlRecord control) {
     public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog) {
-        this(timestamp, segments, catalog, Set.of());
+        this(timestamp, segments, catalog, ControlRecord.NONE);
     }
 }

@@ -53,7 +53,8 @@ final class RandomPlanTest {
         TestTables tables = new TestTables(random, random.nextBoolean() ? 8 : 40);
         ShardConfiguration configuration =
                 ShardConfiguration.of(0, 1 + random.nextInt(4)).withBackfillRowsPerStep(4 + random.nextInt(30));
-        try (ReplicatedEngine engine = new ReplicatedEngine(configuration, random)) {
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(configuration, random, seed % 2 == 0 ? null : new TestSupervisor())) {
             for (long timestamp = 1; timestamp <= TIMESTAMP_COUNT; timestamp++) {
                 boolean changesPlan = timestamp == 1 || random.nextInt(7) == 0;
                 List<ChangeSegment> segments = Stream.generate(() -> tables.generateSegment(random.nextInt(15)))

@@ -10,6 +10,9 @@ import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.control.ControlRecord;
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -39,8 +42,19 @@ final class ReplicatedEngine implements AutoCloseable {
     private final List<byte[]> parts = new ArrayList<>();
     private List<CheckpointManifest> manifests = List.of();
     private ShardConfiguration configuration;
+    private final @Nullable ShardSupervisor supervisor;
+    private ControlRecord control = ControlRecord.NONE;
 
     ReplicatedEngine(ShardConfiguration configuration, Random random) {
+        this(configuration, random, null);
+    }
+
+    /** With a supervisor, most of the proposed control records apply at the next timestamp. */
+    ReplicatedEngine(ShardConfiguration configuration, Random random, @Nullable ShardSupervisor supervisor) {
+        this.supervisor = supervisor;
+        if (supervisor != null) {
+            control = control.withSemantics(SemanticsVersion.CURRENT);
+        }
         this.configuration = configuration;
         this.random = random;
         for (int replica = 0; replica < REPLICA_COUNT; replica++) {
@@ -57,13 +71,16 @@ final class ReplicatedEngine implements AutoCloseable {
                 assigned.add(new InputSegment(order, segments.get(order), 0));
             }
             for (List<Shard> shards : replicas) {
-                shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog));
+                shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog, control));
             }
         }
         runStages();
         List<List<StepOutput>> outputs = replicas.stream()
                 .map(shards -> shards.stream().map(shard -> shard.finishStep()).toList())
                 .toList();
+        control = random.nextInt(5) == 0
+                ? ControlRecord.NONE
+                : getShards().getFirst().getControl().proposeControl();
         assertThat(summarizeOutputs(outputs.getFirst())).isEqualTo(summarizeOutputs(outputs.getLast()));
         return outputs.get(random.nextInt(REPLICA_COUNT));
     }
@@ -82,6 +99,14 @@ final class ReplicatedEngine implements AutoCloseable {
                 sent.add(new ArrayList<>());
                 for (List<Shard> shards : replicas) {
                     sent.getLast().add(shards.get(index).runStage(stage, collectInbox(outboxes, index)));
+                    boolean isComplete = supervisor == null;
+                    while (!isComplete) {
+                        isComplete = shards.get(index)
+                                .getControl()
+                                .completeStage(
+                                        sent.getLast().getLast(),
+                                        !shards.get(index).hasNextStage());
+                    }
                     for (int count = random.nextInt(6); count > 0; count--) {
                         shards.get(index).runDeferredOperator();
                     }
@@ -163,9 +188,13 @@ final class ReplicatedEngine implements AutoCloseable {
     }
 
     private List<Shard> createShards(Function<ShardConfiguration, Shard> factory) {
-        return IntStream.range(0, configuration.shardCount())
+        List<Shard> shards = IntStream.range(0, configuration.shardCount())
                 .mapToObj(index -> factory.apply(configuration.withShardIndex(index)))
                 .toList();
+        if (supervisor != null) {
+            shards.forEach(shard -> shard.getControl().setSupervisor(supervisor));
+        }
+        return shards;
     }
 
     @Override

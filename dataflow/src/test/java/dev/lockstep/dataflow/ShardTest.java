@@ -52,6 +52,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Behavior at sizes that span many chunks: limits, backfill progress, freed state and the work of small updates. */
@@ -91,12 +92,57 @@ final class ShardTest {
                     .containsExactly(SUM_VIEW);
             assertThat(engine.readView(SUM_VIEW, timestamp, pool)).containsExactly(List.of(0L, 500L * 501 / 2));
             assertThat(engine.readView(JOIN_VIEW, timestamp, pool)).isEmpty();
-            // The sum has one group. If the sink is what failed, the join below it keeps its inputs.
+            // The sum has one group.
             assertThat(sumStatistics(engine.getShards(), OperatorStatistics::rowCount))
-                    .isEqualTo(exceedsStateLimit ? 1_002 : 1);
+                    .isEqualTo(1);
 
             assertThat(listFailedViews(step(engine, createPlan(ShardTest::addSum))))
                     .isEmpty();
+        }
+    }
+
+    /** A pair takes about 4 microseconds on the supervisor's clock. */
+    @ParameterizedTest
+    @CsvSource({
+        "quadratic work, 3000, 3000, 1, false, true",
+        "quadratic work on a busy machine, 1000, 1000, 0.01, false, false",
+        "quadratic work in a replay, 1000, 1000, 1, true, false",
+        "the fan-out of one row, 300000, 1, 1, false, false"
+    })
+    void suspendsViewOnlyForSuperlinearCpuTime(
+            String description,
+            int factCount,
+            int otherCount,
+            double cpuShare,
+            boolean isReplaying,
+            boolean isSuspended) {
+        TestSupervisor supervisor = new TestSupervisor();
+        try (ReplicatedEngine engine = startSlowJoin(supervisor, factCount)) {
+            supervisor.cpuShare = cpuShare;
+            supervisor.isReplaying = isReplaying;
+            insertRows(OTHERS, 0, otherCount, id -> 0);
+            assertThat(listFailedViews(step(engine, null)))
+                    .as(description)
+                    .isEqualTo(isSuspended ? List.of(JOIN_VIEW) : List.of());
+            assertThat(engine.readView(SUM_VIEW, timestamp, pool))
+                    .containsExactly(List.of(0L, factCount * (factCount - 1L) / 2));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void suspendsLinearWorkThatRepeatsOrIsDropped(boolean isDropped) {
+        TestSupervisor supervisor = new TestSupervisor();
+        try (ReplicatedEngine engine = startSlowJoin(supervisor, 300_000)) {
+            if (isDropped) {
+                supervisor.droppedViewIds.add(JOIN_VIEW);
+            }
+            int stepCount = 0;
+            do {
+                insertRows(OTHERS, 3 * stepCount, 3 * stepCount + 3, id -> 0);
+                stepCount++;
+            } while (listFailedViews(step(engine, null)).isEmpty() && stepCount < 10);
+            assertThat(stepCount).isEqualTo(isDropped ? 1 : 3);
         }
     }
 
@@ -327,6 +373,23 @@ final class ShardTest {
             assertThatThrownBy(() -> shard.beginStep(new StepInput(5, List.of(), null)))
                     .hasMessageContaining("timestamp=5");
         }
+    }
+
+    private ReplicatedEngine startSlowJoin(TestSupervisor supervisor, int factCount) {
+        ReplicatedEngine engine = new ReplicatedEngine(
+                ShardConfiguration.of(0, 2).withLimits(ResourceLimits.SUPERVISED), random, supervisor);
+        step(
+                engine,
+                createPlan(
+                        builder -> addJoin(builder, call("=", call("+", number(1), number(3)), literal(-1))),
+                        ShardTest::addSum));
+        while (engine.getShards().getFirst().isBackfilling()) {
+            step(engine, null);
+        }
+        insertRows(FACTS, 0, factCount, id -> 0);
+        step(engine, null);
+        supervisor.nanosPerReading = 30_000_000;
+        return engine;
     }
 
     /** Inserts the rows (id, key of id, id, NULL). */

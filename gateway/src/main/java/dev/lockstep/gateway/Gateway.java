@@ -2,6 +2,7 @@ package dev.lockstep.gateway;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.gateway.feed.FeedHub;
 import dev.lockstep.gateway.ingest.IngestService;
@@ -33,6 +34,7 @@ import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -78,6 +80,7 @@ public final class Gateway implements Backend {
         workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
         bootstrapCatalog(initialPassword);
+        ViewUpgrader.start(environment, this, workers.getCoordinator());
     }
 
     public IngestService getIngest() {
@@ -111,6 +114,11 @@ public final class Gateway implements Backend {
         return getCachedCatalog().getVersion() > 0
                 && snapshots.isCaughtUp()
                 && getStallMillis() < MAX_HEALTHY_STALL_MILLIS;
+    }
+
+    @Override
+    public Map<Integer, FailureCause> getFailedViews() {
+        return timeline.getFailedViews();
     }
 
     @Override

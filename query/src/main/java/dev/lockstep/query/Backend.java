@@ -1,10 +1,12 @@
 package dev.lockstep.query;
 
 import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.SecretCipher;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The storage and compute that a {@link SqlSession} runs on. Methods are thread-safe and never block. */
@@ -26,6 +28,9 @@ public interface Backend {
 
     /** Starts a scan of a table or materialized view at the snapshot. It fails if the view is in error there. */
     RowScan openScan(Snapshot snapshot, ReadRequest request);
+
+    /** Returns the causes of the suspended views, by view id. */
+    Map<Integer, FailureCause> getFailedViews();
 
     /** Returns the cipher of the passwords in the catalog. */
     default SecretCipher getSecretCipher() {

@@ -9,6 +9,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -17,6 +18,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +35,7 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     private LocalEngine engine;
     private final SegmentValidator validator = SegmentValidator.forBoundStatements();
     private Consumer<List<StepOutput>> outputListener = _ -> {};
+    private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private long timestamp;
 
     public EmbeddedBackend(int shardCount) {
@@ -146,6 +149,11 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     }
 
     @Override
+    public Map<Integer, FailureCause> getFailedViews() {
+        return failedViews;
+    }
+
+    @Override
     public synchronized void close() {
         engine.close();
     }
@@ -170,7 +178,10 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     /** Runs a step with segments that are not validated, and a new catalog if it is not null. */
     public synchronized void runStep(long elapsedMillis, List<ChangeSegment> segments, @Nullable Catalog catalog) {
         timestamp += elapsedMillis;
-        outputListener.accept(engine.step(timestamp, segments, catalog));
+        List<StepOutput> outputs = engine.step(timestamp, segments, catalog);
+        failedViews = ViewError.listFailures(
+                outputs.stream().flatMap(output -> output.errors().stream()).toList());
+        outputListener.accept(outputs);
     }
 
     private synchronized <T> CompletableFuture<T> callLocked(Supplier<T> action) {

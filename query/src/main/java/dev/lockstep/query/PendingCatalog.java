@@ -14,11 +14,11 @@ final class PendingCatalog {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private final List<Function<Catalog, ChangeCatalog>> statements = new ArrayList<>();
-    private long baseVersion;
+    private Catalog base;
     private Catalog catalog;
 
     PendingCatalog(Catalog base) {
-        baseVersion = base.getVersion();
+        this.base = base;
         catalog = base;
     }
 
@@ -39,10 +39,13 @@ final class PendingCatalog {
      * {@code canRebind}, which may give new relations other ids.
      */
     void commit(Backend backend, Waiter waiter, boolean canRebind) {
-        for (int attempt = 1; catalog.getVersion() != baseVersion; attempt++) {
-            Catalog next = Optimizer.attachPlan(catalog.withVersion(baseVersion + 1));
+        for (int attempt = 1; catalog.getVersion() != base.getVersion(); attempt++) {
+            Catalog next = Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
             try {
                 waiter.awaitCommit(backend.changeCatalog(next));
+                if (canRebind && statements.size() == 1) {
+                    ViewRebuilds.checkBuiltView(backend, waiter, base, next);
+                }
                 return;
             } catch (LockstepException failure) {
                 if (failure.getCode() != ErrorCode.CATALOG_CONFLICT || !canRebind || attempt == MAX_ATTEMPT_COUNT) {
@@ -50,7 +53,7 @@ final class PendingCatalog {
                 }
             }
             catalog = waiter.await(backend.fetchCatalog());
-            baseVersion = catalog.getVersion();
+            base = catalog;
             statements.forEach(this::bind);
         }
     }

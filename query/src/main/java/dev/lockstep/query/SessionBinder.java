@@ -11,6 +11,7 @@ import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
+import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ final class SessionBinder {
         bound.checkAccess(catalog, user);
         lastCatalogVersion = catalog.getVersion();
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
+            if (change.commandTag().equals(StatementSyntax.RefreshView.COMMAND_TAG)) {
+                return ViewRebuilds.resolveRefresh(backend, catalog, user, change);
+            }
             return new Statement.ChangeCatalog(
                     change.commandTag(),
                     backend.getSecretCipher().encryptPasswords(change.catalog()),

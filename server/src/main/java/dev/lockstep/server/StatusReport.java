@@ -11,6 +11,7 @@ import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.server.local.LocalNode;
 import dev.lockstep.transport.Address;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.status.ViewStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -105,6 +106,8 @@ public final class StatusReport {
         clusterFields.put("replica_group_count", status.groupCount());
         clusterFields.put("pending_replica_group_count", status.pendingGroupCount());
         clusterFields.put("checkpoint_timestamp", status.checkpointTimestamp());
+        clusterFields.put(
+                "views", status.views().stream().map(ViewStatus::describeFields).toList());
         for (WorkerClusterStatus.Worker worker : status.workers()) {
             Map<String, @Nullable Object> fields =
                     addNode(worker.address(), worker.address().toString(), NodeRole.WORKER);

@@ -3,7 +3,6 @@ package dev.lockstep.worker;
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -22,22 +21,21 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputPublisher;
 import dev.lockstep.worker.read.ReadService;
 import dev.lockstep.worker.shard.ProgressReporter;
+import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
 import dev.lockstep.worker.shard.ShardThread.FinishedStep;
 import dev.lockstep.worker.shard.StepDriver;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.ViewMonitor;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
-import dev.lockstep.worker.topology.OperatorFailure;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * One worker's copy of one group's shards in one generation: it restores a checkpoint, and then computes every later
  * timestamp. Catching up and running live are the same loop. See {@link Phase} for the transitions.
  */
-final class Replica {
+final class Replica implements ReplicaSupervisor.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
     private static final long OVERLOADED_STEP_MICROS = 250_000;
@@ -54,7 +52,8 @@ final class Replica {
     private final WorkerContext context;
     private final int groupIndex;
     private final long startTimestamp;
-    private final List<OperatorFailure> operatorFailures;
+    private final long restoreVersion;
+    private final ReplicaSupervisor supervisor;
     private final BlobAccess blobs;
     private final List<ShardThread> threads;
     private final Exchange exchange;
@@ -65,6 +64,7 @@ final class Replica {
     private final FeedHistory history;
     private final OutputPublisher publisher;
     private final ReadService reads;
+    private final ViewMonitor viewMonitor;
     private final Checkpointer checkpointer;
 
     /** The checksum at the last checkpoint timestamp, and while the layout is pending all from the seal on. */
@@ -74,12 +74,11 @@ final class Replica {
     private Layout layout;
     private Phase phase = Phase.RESTORING;
     private Catalog catalog = Catalog.EMPTY;
-    private @Nullable OperatorFailure operatorFailure;
-    private long startedTimestamp;
+
     private long completedTimestamp;
-    private long catalogChangeTimestamp;
+
     private long flaggedTimestamp;
-    private boolean isBackfilling;
+    private boolean hasOtherSemantics = true;
     private boolean isYielding;
 
     /** Starts restoring the checkpoint of {@code topology}. */
@@ -92,13 +91,22 @@ final class Replica {
         this.topology = topology;
         this.layout = layout;
         this.startTimestamp = start;
+        this.restoreVersion = topology.version();
         this.completedTimestamp = start;
-        this.operatorFailures = topology.operatorFailures();
+        supervisor = new ReplicaSupervisor(
+                environment,
+                context.coordinator(),
+                layout.generation(),
+                configuration.dataflow().semantics(),
+                this);
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
-        threads = context.createThreads(layout, groupIndex, this::handleHeapExhaustion);
+        threads = context.createThreads(layout, groupIndex, supervisor);
+        supervisor.updateTopology(topology);
         exchange = new Exchange(messenger, layout, groupIndex, start, configuration.exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
+        records.setCatalogListener(supervisor::addCatalogChange);
+        viewMonitor = new ViewMonitor(environment, threads);
         inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
         progress = new ProgressReporter(environment, this::reportProgress);
         driver = new StepDriver(
@@ -166,8 +174,9 @@ final class Replica {
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
                 checkpointer.isWriting(),
-                catalogChangeTimestamp,
-                operatorFailure,
+                supervisor.getSemantics(),
+                hasOtherSemantics,
+                viewMonitor.getStatuses(),
                 new TreeMap<>(Maps.filterKeys(
                         checksums,
                         timestamp -> timestamp == flaggedTimestamp
@@ -182,6 +191,7 @@ final class Replica {
     void updateTopology(Topology newTopology, Layout newLayout) {
         topology = newTopology;
         layout = newLayout;
+        supervisor.updateTopology(newTopology);
         exchange.updateLayout(newLayout);
         configureExchange();
         records.updateLayout(newLayout);
@@ -236,8 +246,7 @@ final class Replica {
         LOGGER.info("Restored group={} of generation={}", groupIndex, layout.generation());
         phase = Phase.RUNNING;
         catalog = state.catalog();
-        catalogChangeTimestamp = state.catalogChangeTimestamp();
-        isBackfilling = catalogChangeTimestamp == completedTimestamp && completedTimestamp > 0;
+
         checkpointer.setBase(completedTimestamp, state.shardManifests(), state.histories());
         configureHistory();
         startNextStep();
@@ -273,22 +282,21 @@ final class Replica {
         if (!driver.isIdle() || isYielding || history.isFull() || exchange.isFull()) {
             return;
         }
-        if (next.catalog() != null || isBackfilling) {
-            catalogChangeTimestamp = next.timestamp();
-        }
-        if (next.catalog() == null || mayApply(next.catalog())) {
-            startedTimestamp = next.timestamp();
-            driver.startStep(inputs.takeInput(), OperatorFailure.selectOperators(operatorFailures, startedTimestamp));
+        driver.startStep(inputs.takeInput(), supervisor.getControl(next, catalog.getVersion()));
+    }
+
+    @Override
+    public void resumeShards() {
+        if (phase == Phase.RUNNING) {
+            threads.forEach(ShardThread::resumeStage);
         }
     }
 
-    /** If the other replica stops too, the coordinator fails the operator and rolls back. */
-    private void handleHeapExhaustion(String stateName, String reason) {
-        if (phase != Phase.STALE) {
-            LOGGER.warn("Abandoning timestamp={}: {}", startedTimestamp, reason);
-            operatorFailure = new OperatorFailure(Set.of(stateName), startedTimestamp, startedTimestamp);
-            close();
-        }
+    /** If the other replica stops too, the coordinator rolls back. */
+    @Override
+    public void abandonReplica() {
+        LOGGER.warn("Abandoning group={} after timestamp={}", groupIndex, completedTimestamp);
+        close();
     }
 
     private void reportProgress(long reportedTimestamp, long readyTimestamp) {
@@ -297,26 +305,13 @@ final class Replica {
         }
     }
 
-    /**
-     * Only one layout may apply a catalog change: the coordinator abandons a pending one unless it has already taken over.
-     * A replica knows of any layout that was pending when the change was committed before it decides.
-     */
-    private boolean mayApply(StoredCatalog change) {
-        return topology.version() >= change.workerStateVersion() && !isBeingReplaced();
-    }
-
-    private boolean isBeingReplaced() {
-        Layout retiring = topology.retiring();
-        return topology.isServing(layout.generation())
-                ? topology.pending() != null
-                : retiring != null && retiring.generation() == layout.generation();
-    }
-
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
         completedTimestamp = record.timestamp();
-        isBackfilling = steps.getFirst().isBackfilling();
+        hasOtherSemantics = !steps.getFirst().semantics().equals(supervisor.getSemantics());
+        supervisor.completeStep(completedTimestamp, steps.getFirst());
         CompletedTimestamp output = CompletedTimestamp.fromShards(
                 record.previousTimestamp(),
+                restoreVersion,
                 steps.stream().map(FinishedStep::output).toList());
         publisher.publishOutput(output);
         if (steps.getFirst().catalog().getVersion() != catalog.getVersion()) {
@@ -326,10 +321,16 @@ final class Replica {
         history.append(output);
         recordChecksum(record, output.checksum());
         reads.completeTimestamp(completedTimestamp);
+        if (topology.isServing(layout.generation())) {
+            viewMonitor.refreshIfDue(catalog, output.errors());
+        }
         if (record.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
             checkpointer.handleCheckpoint(
-                    completedTimestamp, output.checksum(), isNeeded && isWriter(), catalogChangeTimestamp);
+                    completedTimestamp,
+                    output.checksum(),
+                    isNeeded && isWriter(),
+                    steps.getFirst().loggedFailureId());
             flaggedTimestamp = completedTimestamp;
         }
         yieldToCheckpoint();

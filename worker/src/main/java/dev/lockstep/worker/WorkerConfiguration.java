@@ -20,7 +20,8 @@ public record WorkerConfiguration(
         MemoryBudget memoryBudget,
         long exchangeRetentionBytes,
         long historyBufferBytes,
-        long checkpointBytesPerSecond) {
+        long checkpointBytesPerSecond,
+        DataflowOptions dataflow) {
     private static final long CHECKPOINT_BYTES_PER_THREAD_SECOND = 24 << 20;
 
     public WorkerConfiguration {
@@ -34,16 +35,39 @@ public record WorkerConfiguration(
         long heapBytes = Runtime.getRuntime().maxMemory();
         long checkpointBytesPerSecond = threadCount * CHECKPOINT_BYTES_PER_THREAD_SECOND;
         return new WorkerConfiguration(
-                threadCount, false, memoryBudget, heapBytes / 4, heapBytes / 6, checkpointBytesPerSecond);
+                threadCount,
+                false,
+                memoryBudget,
+                heapBytes / 4,
+                heapBytes / 6,
+                checkpointBytesPerSecond,
+                DataflowOptions.DEFAULT);
     }
 
     public WorkerConfiguration withSpare(boolean spare) {
         return new WorkerConfiguration(
-                threadCount, spare, memoryBudget, exchangeRetentionBytes, historyBufferBytes, checkpointBytesPerSecond);
+                threadCount,
+                spare,
+                memoryBudget,
+                exchangeRetentionBytes,
+                historyBufferBytes,
+                checkpointBytesPerSecond,
+                dataflow);
     }
 
     public WorkerConfiguration withBufferBytes(long exchangeBytes, long historyBytes) {
         return new WorkerConfiguration(
-                threadCount, isSpare, memoryBudget, exchangeBytes, historyBytes, checkpointBytesPerSecond);
+                threadCount, isSpare, memoryBudget, exchangeBytes, historyBytes, checkpointBytesPerSecond, dataflow);
+    }
+
+    public WorkerConfiguration withDataflow(DataflowOptions options) {
+        return new WorkerConfiguration(
+                threadCount,
+                isSpare,
+                memoryBudget,
+                exchangeRetentionBytes,
+                historyBufferBytes,
+                checkpointBytesPerSecond,
+                options);
     }
 }

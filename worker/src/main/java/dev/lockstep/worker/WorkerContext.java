@@ -1,21 +1,19 @@
 package dev.lockstep.worker;
 
 import dev.lockstep.dataflow.ShardConfiguration;
-import dev.lockstep.dataflow.runtime.HeapGuard;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Network;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.rpc.ReplicaCaller;
+import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
 import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 
 /**
  * What the replicas of one worker share.
@@ -35,7 +33,7 @@ record WorkerContext(
     }
 
     /** Creates the threads of one group's shards. */
-    List<ShardThread> createThreads(Layout layout, int groupIndex, BiConsumer<String, String> exhaustionListener) {
+    List<ShardThread> createThreads(Layout layout, int groupIndex, ReplicaSupervisor supervisor) {
         List<ShardThread> threads = new ArrayList<>();
         for (int index = 0; index < layout.shardsPerGroup(); index++) {
             Executor executor = idleExecutors.isEmpty()
@@ -45,9 +43,10 @@ record WorkerContext(
             threads.add(new ShardThread(
                     getEnvironment(),
                     executor,
-                    ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget()),
-                    new HeapGuard(layout.shardsPerGroup(), Network.MAX_MESSAGE_BYTES),
-                    exhaustionListener));
+                    ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())
+                            .withLimits(configuration.dataflow().limits())
+                            .withBackfillRowsPerStep(configuration.dataflow().backfillRowsPerStep()),
+                    supervisor));
         }
         return threads;
     }

@@ -26,6 +26,7 @@ import dev.lockstep.worker.replay.ReplayService;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.status.HeartbeatRelay;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.ViewMonitor;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
@@ -75,6 +76,13 @@ public final class WorkerNode {
         registerMessageHandlers();
         registerRequestHandlers();
         registerMetrics(context.getEnvironment().getMetrics());
+        ViewMonitor.registerMetrics(
+                context.getEnvironment(),
+                () -> replicas.values().stream()
+                        .filter(replica ->
+                                topology.isServing(replica.getLayout().generation()))
+                        .flatMap(replica -> replica.getStatus().views().stream())
+                        .toList());
         context.getEnvironment().getScheduler().scheduleRepeating(Exchange.REPAIR_INTERVAL, this::repairReplicas);
     }
 

@@ -94,6 +94,10 @@ final class BankClient {
         return published.timestamp();
     }
 
+    CompletedTimestamp getPublished() {
+        return published;
+    }
+
     long getMaxStallMillis() {
         return Math.max(maxStallMillis, environment.getClock().getMonotonicMillis() - publishedMillis);
     }

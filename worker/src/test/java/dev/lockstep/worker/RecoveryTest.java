@@ -2,10 +2,7 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.tuple;
 
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.simulation.SimulatedNetwork;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -114,7 +111,7 @@ class RecoveryTest {
             cluster.runForSeconds(7);
             List<SimulatedNode> killed = cluster.getWorkers().subList(0, 5);
             killed.forEach(SimulatedNode::kill);
-            cluster.waitUntil(status -> status.groupCount() == 2 && status.isServing());
+            cluster.waitUntil(status -> status.groupCount() == 3 && status.isServing());
             long timestamp = cluster.getClient().getPublishedTimestamp();
             cluster.runForSeconds(5);
             assertThat(cluster.getClient().getPublishedTimestamp()).isGreaterThan(timestamp);
@@ -132,7 +129,7 @@ class RecoveryTest {
             cluster.runForSeconds(7);
             cluster.getWorkers().forEach(node -> node.setComputeDelay(Duration.ofHours(1)));
             cluster.getWorkers().getFirst().kill();
-            cluster.waitUntil(status -> status.groupCount() == 1);
+            cluster.waitUntil(status -> status.groupCount() == 2);
 
             cluster.getWorkers().getFirst().start();
             cluster.waitUntil(status -> status.groupCount() == 3);
@@ -166,10 +163,10 @@ class RecoveryTest {
     }
 
     @Test
-    void replaysWithoutViewThatWasDroppedWhileWorkersWereDown() {
+    void replaysViewUpToItsDropWhileWorkersWereDown() {
         try (TestCluster cluster = new TestCluster(12, 4)) {
             BankClient client = cluster.getClient();
-            int droppedViewId = client.getViewId("brief");
+
             cluster.getWorkers().forEach(SimulatedNode::kill);
             cluster.runForSeconds(1);
             long stalledTimestamp = client.getPublishedTimestamp();
@@ -181,8 +178,7 @@ class RecoveryTest {
             assertThat(cluster.waitFor(client.getWorkers().readHistory(ViewSelection.EMPTY, stalledTimestamp, 1))
                             .getFirst()
                             .errors())
-                    .extracting(ViewError::viewId, ViewError::code)
-                    .containsExactly(tuple(droppedViewId, ErrorCode.LIMIT_EXCEEDED));
+                    .isEmpty();
             cluster.verifyResults();
         }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,17 +50,15 @@ class RescalingTest {
     }
 
     @Test
-    void restartsRescalingAfterCatalogChange() {
+    void finishesWhileViewsAreCreatedAndDropped() {
         try (TestCluster cluster = new TestCluster(3, 2)) {
             cluster.addWorker(TestCluster.WORKER);
-            SimulatedNode slow = cluster.addWorker(TestCluster.WORKER);
-            slow.setComputeDelay(Duration.ofSeconds(1));
-            cluster.waitUntil(status -> status.pendingGroupCount() != null);
-            cluster.changeCatalog("CREATE MATERIALIZED VIEW richest AS SELECT max(balance) FROM accounts");
-            assertThat(cluster.getStatus().pendingGroupCount()).isNull();
-            assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
-            slow.setComputeDelay(Duration.ofMillis(1));
-            cluster.waitUntil(status -> status.groupCount() == 2);
+            cluster.addWorker(TestCluster.WORKER);
+            for (int cycle = 0; cluster.getStatus().groupCount() == 1; cycle++) {
+                assertThat(cycle).isLessThan(100);
+                cluster.changeCatalog("CREATE MATERIALIZED VIEW richest AS SELECT max(balance) FROM accounts");
+                cluster.changeCatalog("DROP MATERIALIZED VIEW richest");
+            }
             cluster.runForSeconds(10);
             assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_STALL_MILLIS);
             cluster.verifyResults();

@@ -40,6 +40,7 @@ final class TestCluster implements AutoCloseable {
     final Simulation simulation;
     private final Map<Address, SimulatedNode> workers = new LinkedHashMap<>();
     private final Map<Address, WorkerNode> processes = new HashMap<>();
+    private final Map<Address, WorkerConfiguration> configurations = new HashMap<>();
     private BankClient client;
 
     TestCluster(long seed, int workerCount) {
@@ -83,12 +84,21 @@ final class TestCluster implements AutoCloseable {
         Address address = new Address("worker" + workers.size(), 1);
         SimulatedNode node = simulation.addNode(address, environment -> {
             WorkerNode process = new WorkerNode(
-                    new Messenger(environment), SEEDS, describeNode(address.host(), NodeRole.WORKER), configuration);
+                    new Messenger(environment),
+                    SEEDS,
+                    describeNode(address.host(), NodeRole.WORKER),
+                    configurations.getOrDefault(address, configuration));
             processes.put(address, process);
             environment.addTerminationListener(process::freeState);
         });
         workers.put(address, node);
         return node;
+    }
+
+    void restartWorker(SimulatedNode node, WorkerConfiguration configuration) {
+        node.kill();
+        configurations.put(node.getAddress(), configuration);
+        node.start();
     }
 
     List<SimulatedNode> getWorkers() {

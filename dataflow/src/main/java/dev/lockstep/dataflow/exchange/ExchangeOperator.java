@@ -73,7 +73,7 @@ public final class ExchangeOperator extends StreamOperator {
 
     /** Sends the buffered rows. Called at the end of the stage before the operator's own. */
     public void finishSending() {
-        if (!unsentRows.isEmpty()) {
+        if (!unsentRows.isEmpty() && !hasFailed()) {
             unsentRows.drain(this::sendChunk);
         }
     }

@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** An aggregate of the active plan as the source of a backfill, which then need not read the aggregate's input. */
 final class AggregateSource extends BackfillSource {
@@ -47,6 +48,7 @@ final class AggregateSource extends BackfillSource {
         this.aggregate = aggregate;
         this.gate = new Gate(gateContext);
         aggregate.getConsumers().add(new StreamOperator.Edge(gate, 0));
+        Optional.ofNullable(aggregate.getFailure()).ifPresent(gate::fail);
     }
 
     StreamOperator getGate() {

@@ -1,8 +1,12 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.core.Hashing;
+import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.ConstantOperator;
+import dev.lockstep.dataflow.runtime.DeferringOperator;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.TableDelta;
@@ -18,24 +22,30 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the operators that a new plan adds, over several timestamps, while the old plan serves. They are fed from base
  * tables and from the old plan's aggregates. An old operator in between is duplicated until the switch, because the
- * original's input cannot be replayed. The amount read at each timestamp depends only on logical state, so replicas
- * finish together.
+ * original's input cannot be replayed. The rows that a step reads depend only on logical state, so replicas read the
+ * same ones.
  */
 final class Backfill {
     private static final String DUPLICATE_PREFIX = "backfill/";
+    private static final int FIRST_RANGE_ROW_COUNT = 128;
+    private static final int MAX_TURN_COUNT = 16;
 
     private final Graph graph;
     private final Scratch scratch;
+    private final ShardContext shard;
+    private long plannedRowCount;
     private final List<BackfillSource> sources = new ArrayList<>();
     private final List<AggregateSource> aggregateSources = new ArrayList<>();
     private final Map<Integer, TableSource> tableSources = new HashMap<>();
 
-    Backfill(PlanChange change, OperatorFactory factory, BaseTables tables, Scratch scratch) {
-        this.scratch = scratch;
+    Backfill(PlanChange change, OperatorFactory factory, BaseTables tables, ShardContext shard) {
+        this.shard = shard;
+        this.scratch = shard.scratch();
         NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
         Set<Integer> gateIds = new HashSet<>();
         PhysicalPlan plan = change.getPlan();
@@ -81,17 +91,74 @@ final class Backfill {
      * Chooses about {@code rowBudget} rows to read at this timestamp, and returns whether they are the last. Small sources
      * go first: a dimension row that came last would join with all of its facts at once.
      */
-    boolean planScans(int rowBudget) {
+    boolean planScans(int rowBudget, boolean isPaced) {
         List<BackfillSource> bySize = new ArrayList<>(sources);
         bySize.sort(Comparator.comparingLong(BackfillSource::getRemainingRowCount));
-        long remainingBudget = rowBudget;
+        plannedRowCount = 0;
         for (BackfillSource source : bySize) {
-            if (!source.planRange((int) Math.max(1, remainingBudget))) {
+            int rowCount = (int) Math.max(1, rowBudget - plannedRowCount);
+            rowCount = isPaced ? limitRowCount(source, rowCount) : rowCount;
+            if (!source.planRange(rowCount)) {
+                plannedRowCount = rowCount;
                 return false;
             }
-            remainingBudget -= source.getRemainingRowCount();
+            plannedRowCount += source.getRemainingRowCount();
         }
         return true;
+    }
+
+    /** Plans {@code step}, or only the live changes if it is null, and returns the phase that this shard is ready for. */
+    int planStep(@Nullable BackfillStep step) {
+        boolean isActivation = step != null && step.phase() == BackfillStep.ACTIVATION;
+        if (isActivation) {
+            planAllRows();
+        } else if (step != null) {
+            planScans(step.rowCount(), true);
+        }
+        int nextPhase = sources.stream().allMatch(BackfillSource::isPlannedToEnd)
+                ? BackfillStep.ACTIVATION
+                : BackfillStep.SCANNING;
+        for (Map.Entry<Integer, StreamOperator> node : graph.getOperators().entrySet()) {
+            if (node.getValue() instanceof DeferringOperator operator
+                    && !node.getValue().hasFailed()) {
+                long rowCount = step != null && node.getKey() <= step.phase() ? step.rowCount() : 0;
+                operator.planOutput(isActivation ? Long.MAX_VALUE : rowCount);
+                nextPhase = operator.hasDeferredOutput() ? Math.min(nextPhase, node.getKey()) : nextPhase;
+            }
+        }
+        return nextPhase;
+    }
+
+    /** Returns about how many rows the last {@link #planScans} chose: of the unfinished source, if there is one. */
+    long getPlannedRowCount() {
+        return plannedRowCount;
+    }
+
+    void planAllRows() {
+        sources.forEach(BackfillSource::planAllRows);
+    }
+
+    long getRowCount() {
+        return sources.stream().mapToLong(BackfillSource::getRowCount).sum();
+    }
+
+    long getTotalNanos() {
+        return graph.getOperators().values().stream()
+                .mapToLong(operator -> operator.getUsage().getTotalNanos())
+                .sum();
+    }
+
+    /**
+     * Starts each source slowly, because the cost of its rows is not known yet. If it can only be read in larger units than {@code
+     * rowCount}, the shards take turns.
+     */
+    private int limitRowCount(BackfillSource source, int rowCount) {
+        long limit = Math.min(
+                rowCount, Math.max(FIRST_RANGE_ROW_COUNT, source.getRowCount() - source.getRemainingRowCount()));
+        long unitRowCount = source.getRowCount() / Math.max(1, source.getPositionLimit());
+        int turnCount = Math.clamp(unitRowCount / limit, 1, Math.min(shard.shardCount(), MAX_TURN_COUNT));
+        long turn = Hashing.combine(Hashing.SEED, shard.store().getTimestamp());
+        return Hashing.getRangeIndex(turn, turnCount) == shard.shardIndex() % turnCount ? (int) limit : 0;
     }
 
     void pushTableDelta(TableDelta delta) {
@@ -117,7 +184,7 @@ final class Backfill {
 
     /** Returns the fraction of the sources' rows that has been read. */
     double getProgress() {
-        long rowCount = sources.stream().mapToLong(BackfillSource::getRowCount).sum();
+        long rowCount = getRowCount();
         long remainingCount =
                 sources.stream().mapToLong(BackfillSource::getRemainingRowCount).sum();
         return rowCount == 0 ? 1 : 1 - (double) remainingCount / rowCount;

@@ -42,10 +42,18 @@ abstract class BackfillSource {
 
     /** Chooses this timestamp's range, and returns whether it is the last. */
     final boolean planRange(int rowCount) {
-        if (cursor != DONE) {
+        if (cursor != DONE && rowCount > 0) {
             long end = getRangeEnd(cursor, rowCount);
             nextCursor = end >= getPositionLimit() ? DONE : end;
         }
+        return isPlannedToEnd();
+    }
+
+    final void planAllRows() {
+        nextCursor = DONE;
+    }
+
+    final boolean isPlannedToEnd() {
         return nextCursor == DONE;
     }
 

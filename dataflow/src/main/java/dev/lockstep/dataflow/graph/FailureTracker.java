@@ -1,109 +1,128 @@
 package dev.lockstep.dataflow.graph;
 
-import com.google.common.collect.Sets;
-import dev.lockstep.core.ByteReader;
-import dev.lockstep.dataflow.exchange.Outbox;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Section;
-import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
-import dev.lockstep.state.RowTable;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the failure of an operator to its dependents and to the other shards, and frees their state. A failure is
- * permanent and is stored in the error table, so a restore does not repeat it.
+ * Applies the decided failures of views on one shard. A failure is first <em>committed</em>: from its timestamp on, and as soon
+ * as a shard knows of it, its operators stop and its views are in error. It is then <em>logged</em>, at one timestamp on all
+ * shards, and only that changes which operators later plans reuse or build.
  *
- * <p>An operator fails in the middle of its output, and replicas may have emitted different parts of that. The notice
- * travels in the same payload as those rows, so no shard publishes anything that depends on them.
+ * <p>An operator stops in the middle of its output. Until a failure is logged, it therefore travels in every payload, so that no
+ * shard publishes anything that depends on such rows.
  */
 public final class FailureTracker {
     private final ShardContext shard;
     private final PlanManager plans;
-    /** The failed operators that every shard has been told about. */
-    private final Set<Long> announcedOwners = new HashSet<>();
+    private final Set<ViewFailure> unloggedFailures = new LinkedHashSet<>();
+    private final Map<Integer, FailureCause> unloggedViews = new TreeMap<>();
+    private long loggedId;
 
-    public FailureTracker(ShardContext shard, PlanManager plans) {
+    public FailureTracker(ShardContext shard, PlanManager plans, long loggedId) {
         this.shard = shard;
         this.plans = plans;
+        this.loggedId = loggedId;
     }
 
-    /**
-     * Tells the other shards about the operators that have failed here since the last call. Replicas run deferred operators at
-     * different moments of a step, so their failures wait for the next step's stage 0.
-     */
-    public void announceFailures(int stage, Outbox outbox) {
-        Set<Long> owners = shard.errors().listFailedOwners();
-        announcedOwners.retainAll(owners);
-        for (long owner : owners) {
-            boolean isDue = stage == 0
-                    || plans.isBackfilling()
-                    || !plans.getActiveGraph().isDeferrable(owner);
-            if (isDue && announcedOwners.add(owner)) {
-                outbox.broadcastSection(shard.shardIndex(), Section.OPERATOR_FAILED, body -> body.writeLong(owner));
+    public long getLoggedId() {
+        return loggedId;
+    }
+
+    public List<ViewFailure> getUnloggedFailures() {
+        return List.copyOf(unloggedFailures);
+    }
+
+    /** Applies a committed failure, unless it is known or concerns a later timestamp. */
+    public void addFailure(ViewFailure failure) {
+        FailureCause cause = failure.cause();
+        if ((cause.id() == 0 || cause.id() > loggedId)
+                && cause.timestamp() <= shard.store().getTimestamp()
+                && unloggedFailures.add(failure)) {
+            stopOperators();
+        }
+    }
+
+    /** Stops the operators of the unlogged failures. Call it after each change of the graphs. */
+    public void stopOperators() {
+        for (ViewFailure failure : unloggedFailures) {
+            failure.viewIds().forEach(viewId -> addView(viewId, failure.cause()));
+            for (StreamOperator operator : plans.listOperators()) {
+                if (failure.stateNames().contains(operator.getContext().getStateName())) {
+                    operator.fail(failure.cause());
+                }
+                if (failure.cause().equals(operator.getFailure())) {
+                    ViewErrors.listViewIds(operator.getContext().getNode())
+                            .forEach(viewId -> addView(viewId, failure.cause()));
+                }
             }
         }
     }
 
-    public void receiveFailure(ByteReader body) {
-        Set<Long> knownOwners = shard.errors().listFailedOwners();
-        failDependents(Set.of(body.readLong()));
-        announcedOwners.addAll(Sets.difference(shard.errors().listFailedOwners(), knownOwners));
+    /** Applies the failures of a control record, at the start of its timestamp. */
+    public void logFailures(List<ViewFailure> failures) {
+        failures.forEach(this::addFailure);
+        failures.forEach(
+                failure -> loggedId = Math.max(loggedId, failure.cause().id()));
+        logCauses(cause -> cause.id() != 0 && cause.id() <= loggedId);
     }
 
-    /** Fails the operators with these state names. Every shard must do so at the same timestamp. */
-    public void failOperators(Set<String> stateNames) {
-        failDependents(plans.getGraphs().stream()
-                .flatMap(graph -> graph.getOperators().values().stream())
-                .map(StreamOperator::getContext)
-                .filter(context -> stateNames.contains(context.getStateName()))
-                .map(OperatorContext::getOwner)
-                .collect(Collectors.toSet()));
-    }
-
-    /** Fails the operators whose state is too large and all dependents of failed operators, and frees their state. */
-    public void applyFailures() {
-        for (Graph graph : plans.getGraphs()) {
-            graph.getStatefulOperators().forEach(this::checkStateSize);
-        }
-        Set<Long> owners = shard.errors().listFailedOwners();
-        if (owners.isEmpty()) {
+    /** Adds the unlogged failures to the payloads for all other shards. */
+    public void announceFailures(byte[] @Nullable [] payloads) {
+        if (unloggedFailures.isEmpty()) {
             return;
         }
-        failDependents(owners);
-        forEachOperator(operator -> {
-            if (operator.hasFailed() && !operator.getContext().isDropped()) {
-                plans.dropFailedOperator(operator);
+        ByteWriter writer = new ByteWriter();
+        unloggedFailures.forEach(failure -> Section.write(writer, Section.OPERATOR_FAILED, failure::writeTo));
+        byte[] notices = writer.toByteArray();
+        for (int destination = 0; destination < payloads.length; destination++) {
+            if (destination != shard.shardIndex()) {
+                payloads[destination] =
+                        payloads[destination] == null ? notices : Bytes.concat(notices, payloads[destination]);
             }
-        });
-    }
-
-    private void checkStateSize(StreamOperator operator) {
-        long wordCount = 0;
-        for (RowTable table : operator.getContext().getTables()) {
-            wordCount += (long) table.getRowCount() * table.getLayout().getWidth();
-        }
-        if (wordCount > shard.limits().maxStateWords()) {
-            operator.fail();
         }
     }
 
-    private void failDependents(Set<Long> owners) {
-        forEachOperator(operator -> {
-            if (owners.contains(operator.getContext().getOwner())) {
-                operator.fail();
-            }
-            if (operator.hasFailed()) {
-                operator.getConsumers().forEach(edge -> edge.operator().fail());
-            }
-        });
+    /** Frees the state of the stopped operators. A failure without a commit counts as logged once every shard has heard of it. */
+    public void finishStep() {
+        if (!unloggedFailures.isEmpty()) {
+            stopOperators();
+            plans.freeFailedOperators();
+            logCauses(cause ->
+                    cause.id() == 0 && cause.timestamp() < shard.store().getTimestamp());
+        }
     }
 
-    /** Visits each operator after those that feed it. */
-    private void forEachOperator(Consumer<StreamOperator> visitor) {
-        plans.getGraphs().forEach(graph -> graph.getOperators().values().forEach(visitor));
+    /** Returns the active views that have failed, by id. */
+    public Map<Integer, FailureCause> listFailedViews() {
+        Map<Integer, FailureCause> views = new TreeMap<>(plans.getFailedViews());
+        views.putAll(unloggedViews);
+        views.keySet().removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null);
+        return views;
+    }
+
+    private void addView(int viewId, FailureCause cause) {
+        unloggedViews.merge(viewId, cause, (known, added) -> known.id() <= added.id() ? known : added);
+    }
+
+    private void logCauses(Predicate<FailureCause> isLogged) {
+        if (unloggedFailures.removeIf(failure -> isLogged.test(failure.cause()))) {
+            Map<Integer, FailureCause> views = new TreeMap<>(Maps.filterValues(unloggedViews, isLogged::test));
+            unloggedViews.values().removeIf(isLogged);
+            plans.failViews(views);
+            stopOperators();
+        }
     }
 }

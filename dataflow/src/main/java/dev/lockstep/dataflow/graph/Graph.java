@@ -18,12 +18,11 @@ import dev.lockstep.plan.physical.PhysicalPlan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,7 +40,7 @@ public final class Graph {
     private final SortedMultiset<Integer> stages = TreeMultiset.create(List.of(PhysicalNode.SOURCE_STAGE));
     private final Int2ObjectMap<Vertex> exchangesByChannel = new Int2ObjectOpenHashMap<>();
     private final NavigableMap<Integer, SinkOperator> sinks = new TreeMap<>();
-    private final Map<Integer, StreamOperator> statefulOperators = new LinkedHashMap<>();
+
     private final Set<Integer> sourceIds;
     private final boolean isBackfill;
     private final FlushQueue queue = new FlushQueue();
@@ -109,12 +108,8 @@ public final class Graph {
         vertices.put(node.id(), vertex);
         stages.add(node.stage());
         (isBackfill || node.operator() instanceof Operator.TemporalFilter ? clockedVertices : newVertices).add(vertex);
-        if (inputs.stream().anyMatch(StreamOperator::hasFailed)) {
-            operator.fail();
-        }
-        if (!operator.getContext().getTables().isEmpty()) {
-            statefulOperators.put(node.id(), operator);
-        }
+        inputs.stream().map(StreamOperator::getFailure).filter(Objects::nonNull).forEach(operator::fail);
+
         if (probesTable(node)) {
             Operator.Scan scan = (Operator.Scan) plan.getInput(node, 1).operator();
             getFeed(scan.tableId()).addJoin(vertex, scan);
@@ -139,7 +134,7 @@ public final class Graph {
         stages.remove(vertex.node.stage());
         clockedVertices.remove(vertex);
         newVertices.remove(vertex);
-        statefulOperators.remove(nodeId);
+
         exchangesByChannel.remove(getChannel(nodeId));
         sinks.remove(nodeId);
         unsubscribeFromTable(vertex);
@@ -211,6 +206,10 @@ public final class Graph {
         return getVertex(nodeId).operator;
     }
 
+    boolean hasNode(int nodeId) {
+        return vertices.containsKey(nodeId);
+    }
+
     private Vertex getVertex(int nodeId) {
         return requireNonNull(vertices.get(nodeId));
     }
@@ -226,10 +225,6 @@ public final class Graph {
     /** Returns the sinks that may have deltas, because they had input since the last call. */
     public List<SinkOperator> takeFlushedSinks() {
         return queue.takeFlushedSinks();
-    }
-
-    Collection<StreamOperator> getStatefulOperators() {
-        return statefulOperators.values();
     }
 
     Map<Integer, TableFeed> getFeeds() {
@@ -273,11 +268,5 @@ public final class Graph {
 
     public void flushDeferredOperators() {
         queue.flushDeferredOperators();
-    }
-
-    boolean isDeferrable(long owner) {
-        return vertices.values().stream()
-                .anyMatch(vertex ->
-                        vertex.isDeferrable() && vertex.operator.getContext().getOwner() == owner);
     }
 }

@@ -54,9 +54,9 @@ public final class OperatorFactory {
         OperatorContext context = createContext(plan, node, stateName);
         try {
             return createOperator(plan, node, context);
-        } catch (ResourceLimitException _) {
+        } catch (ResourceLimitException limit) {
             StreamOperator placeholder = new UnionOperator(context);
-            placeholder.fail();
+            shard.failures().reportFailure(placeholder, requireNonNull(limit.getMessage()));
             return placeholder;
         }
     }

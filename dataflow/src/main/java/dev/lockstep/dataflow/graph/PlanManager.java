@@ -4,9 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.control.ControlState;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.read.ShardReader;
+import dev.lockstep.dataflow.read.ViewSource;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -14,22 +19,28 @@ import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.TableLayout;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's active plan and the next one. Operators with a fingerprint that both plans have keep their state. A new
  * catalog's tables exist at once; its views become active when their backfill has ended on every shard. A later catalog
- * with another plan restarts the backfill.
+ * with another plan restarts the backfill, and so does a logged failure. Operators that feed only failed views do
+ * not exist, until a catalog gives such a view a new creation version.
  */
 public final class PlanManager {
     private final ShardContext shard;
@@ -39,12 +50,14 @@ public final class PlanManager {
     private final Deque<Retired> retired = new ArrayDeque<>();
     private Catalog activeCatalog = Catalog.EMPTY;
     private final Graph active = new Graph(PhysicalPlan.EMPTY, new TreeMap<>(), Set.of(), false);
+    private final Map<Integer, FailureCause> failedViews = new TreeMap<>();
     private @Nullable Pending pending;
+    private long backfillTimestamp;
 
     /** A dropped operator, whose expressions may still serve reads of earlier timestamps. */
     private record Retired(long timestamp, OperatorContext context) {}
 
-    private record Pending(Catalog catalog, PlanChange change, Backfill backfill) {}
+    private record Pending(Catalog catalog, Set<Integer> rebuiltViewIds, PlanChange change, Backfill backfill) {}
 
     public PlanManager(ShardContext shard, BaseTables tables, ShardReader reader, Outboxes outboxes) {
         this.shard = shard;
@@ -72,6 +85,33 @@ public final class PlanManager {
                 : List.of(active, pending.backfill().getGraph());
     }
 
+    /** Returns the operators of {@link #getGraphs}, each after those that feed it. */
+    public List<StreamOperator> listOperators() {
+        return getGraphs().stream()
+                .flatMap(graph -> graph.getOperators().values().stream())
+                .toList();
+    }
+
+    /** Returns the views of the logged failures, by id. */
+    public Map<Integer, FailureCause> getFailedViews() {
+        return Collections.unmodifiableMap(failedViews);
+    }
+
+    /** Returns the timestamp at which the running backfill started. */
+    public long getBackfillTimestamp() {
+        return backfillTimestamp;
+    }
+
+    /** Returns whether the backfill rebuilds a failed view, whose feeds must first see it fail. */
+    boolean isRebuilding() {
+        return pending != null && !pending.rebuiltViewIds().isEmpty();
+    }
+
+    @Nullable
+    Backfill findBackfill() {
+        return pending == null ? null : pending.backfill();
+    }
+
     public boolean isBackfilling() {
         return pending != null;
     }
@@ -83,22 +123,34 @@ public final class PlanManager {
     /** Starts the change to a catalog, and completes it at once if its plan has no new operator. */
     public void beginChange(Catalog catalog) {
         tables.setCatalogs(List.of(activeCatalog, catalog));
-        if (pending != null && pending.catalog().getPhysicalPlan().equals(catalog.getPhysicalPlan())) {
-            pending = new Pending(catalog, pending.change(), pending.backfill());
+        Map<Integer, FailureCause> redefinedViews = listRedefinedViews(catalog);
+        if (!redefinedViews.isEmpty()) {
+            removeViews(redefinedViews);
+        }
+        Set<Integer> rebuiltViewIds = listRebuiltViewIds(catalog);
+        if (pending != null
+                && pending.rebuiltViewIds().equals(rebuiltViewIds)
+                && pending.catalog().getPhysicalPlan().equals(catalog.getPhysicalPlan())) {
+            pending = new Pending(catalog, rebuiltViewIds, pending.change(), pending.backfill());
             return;
         }
         abandonBackfill();
-        PlanChange change = new PlanChange(active, catalog.getPhysicalPlan());
-        Backfill backfill = new Backfill(change, factory, tables, shard.scratch());
-        pending = new Pending(catalog, change, backfill);
+        PlanChange change = createChange(catalog, rebuiltViewIds);
+        Backfill backfill = new Backfill(change, factory, tables, shard);
+        pending = new Pending(catalog, rebuiltViewIds, change, backfill);
+        backfillTimestamp = shard.store().getTimestamp();
         if (backfill.getGraph().getOperators().isEmpty()) {
             switchPlan();
         }
     }
 
-    /** Chooses this timestamp's backfill ranges, and returns whether they complete this shard's backfill. */
-    public boolean planBackfill(int rowBudget) {
-        return pending != null && pending.backfill().planScans(rowBudget);
+    /** Removes the operators that only {@code views} and other failed views need. Every shard must do so at the same timestamp. */
+    void failViews(Map<Integer, FailureCause> views) {
+        if (!views.isEmpty()) {
+            Catalog latest = getLatestCatalog();
+            removeViews(views);
+            beginChange(latest);
+        }
     }
 
     public void pushTableDelta(TableDelta delta) {
@@ -143,6 +195,15 @@ public final class PlanManager {
         connectPlan(next.catalog(), next.change(), node -> requireNonNull(unused.remove(node.fingerprint())));
         tables.setCatalogs(List.of(activeCatalog));
         unused.values().forEach(this::dropOperator);
+        failedViews.keySet().removeAll(next.rebuiltViewIds());
+        for (int viewId : List.copyOf(failedViews.keySet())) {
+            if (active.getPlan().findSink(viewId) == null) {
+                failedViews.remove(viewId);
+                reader.removeView(viewId);
+            } else {
+                registerEmptyView(viewId);
+            }
+        }
     }
 
     /** Releases the constants of the dropped operators that no read can reach anymore. */
@@ -153,11 +214,11 @@ public final class PlanManager {
         }
     }
 
-    public PlanState getState() {
+    public PlanState getState(ControlState control) {
         return pending == null
-                ? new PlanState(activeCatalog, null, List.of())
+                ? new PlanState(activeCatalog, null, List.of(), control)
                 : new PlanState(
-                        activeCatalog, pending.catalog(), pending.backfill().getCursors());
+                        activeCatalog, pending.catalog(), pending.backfill().getCursors(), control);
     }
 
     /** Rebuilds the operators over restored tables. Cursors belong to one shard count, so rescaling restarts a backfill. */
@@ -168,10 +229,12 @@ public final class PlanManager {
                 : List.of(state.activeCatalog(), pendingCatalog);
         tables.setCatalogs(catalogs);
         PhysicalPlan plan = state.activeCatalog().getPhysicalPlan();
+        failedViews.putAll(state.control().failedViews());
         connectPlan(
                 state.activeCatalog(),
-                new PlanChange(active, plan),
+                createChange(state.activeCatalog(), Set.of()),
                 node -> factory.createOperator(plan, node, node.fingerprint()));
+        failedViews.keySet().forEach(this::registerEmptyView);
         if (pendingCatalog != null) {
             beginChange(pendingCatalog);
             if (isRescaled) {
@@ -180,6 +243,7 @@ public final class PlanManager {
             } else {
                 requireNonNull(pending).backfill().restoreCursors(state.cursors());
             }
+            backfillTimestamp = state.control().backfillTimestamp();
         }
     }
 
@@ -195,11 +259,74 @@ public final class PlanManager {
         });
     }
 
-    /** Frees the state of a failed operator, whose views are empty from now on. */
-    void dropFailedOperator(StreamOperator operator) {
-        operator.getContext().dropState();
-        if (operator instanceof SinkOperator sink && sink.isPublishing()) {
-            sink.registerViews(reader, sink);
+    /** Frees the state of the failed operators, whose views are empty from now on. */
+    void freeFailedOperators() {
+        for (StreamOperator operator : listOperators()) {
+            if (operator.hasFailed() && !operator.getContext().isDropped()) {
+                operator.getContext().dropState();
+                ViewErrors.listViewIds(operator.getContext().getNode()).forEach(this::registerEmptyView);
+            }
+        }
+    }
+
+    private void removeViews(Map<Integer, FailureCause> views) {
+        abandonBackfill();
+        failedViews.putAll(views);
+        PlanChange change = createChange(activeCatalog, Set.of());
+        change.listUnusedOperators().forEach(this::dropOperator);
+        change.applyToGraph(node -> {
+            throw new IllegalStateException("nodeId=%d has no operator".formatted(node.id()));
+        });
+        views.keySet().forEach(this::registerEmptyView);
+    }
+
+    private PlanChange createChange(Catalog catalog, Set<Integer> rebuiltViewIds) {
+        return new PlanChange(
+                active,
+                catalog.getPhysicalPlan(),
+                failedViews.isEmpty()
+                        ? null
+                        : viewId -> !failedViews.containsKey(viewId) || rebuiltViewIds.contains(viewId));
+    }
+
+    private Set<Integer> listRebuiltViewIds(Catalog catalog) {
+        return new TreeSet<>(Maps.filterEntries(
+                        failedViews,
+                        view -> catalog.getCreationVersion(view.getKey())
+                                > view.getValue().catalogVersion())
+                .keySet());
+    }
+
+    /** Returns a failure for each running view that {@code catalog} creates anew, because no delta leads to its new rows. */
+    private Map<Integer, FailureCause> listRedefinedViews(Catalog catalog) {
+        FailureCause cause = new FailureCause(
+                0,
+                shard.store().getTimestamp(),
+                activeCatalog.getVersion(),
+                "its definition has a new meaning in this release",
+                true);
+        Map<Integer, FailureCause> views = new TreeMap<>();
+        for (CatalogView view : catalog.listChangedViews(getLatestCatalog())) {
+            long creationVersion = activeCatalog.getCreationVersion(view.id());
+            if (view.materialized()
+                    && creationVersion != 0
+                    && creationVersion != catalog.getCreationVersion(view.id())
+                    && !failedViews.containsKey(view.id())) {
+                views.put(view.id(), cause);
+            }
+        }
+        return views;
+    }
+
+    private void registerEmptyView(int viewId) {
+        PhysicalNode sink = active.getPlan().findSink(viewId);
+        if (sink != null) {
+            RowTable table =
+                    shard.store().openTable("empty", TableLayout.of(1, 0).withVersioning(true));
+            reader.setView(
+                    viewId,
+                    new ViewSource(
+                            table, List.of(), _ -> new Batch(sink.valueTypes().size())));
         }
     }
 

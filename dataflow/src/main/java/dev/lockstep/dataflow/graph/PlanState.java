@@ -1,7 +1,10 @@
 package dev.lockstep.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.control.ControlState;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import java.util.List;
@@ -9,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a shard's checkpoint that is not in tables: format version, active catalog, and during a backfill the
- * pending catalog and the cursors.
+ * pending catalog and the cursors; since version 2, also the control state.
  */
-public record PlanState(Catalog activeCatalog, @Nullable Catalog pendingCatalog, List<Long> cursors) {
-    public static final PlanState EMPTY = new PlanState(Catalog.EMPTY, null, List.of());
+public record PlanState(
+        Catalog activeCatalog, @Nullable Catalog pendingCatalog, List<Long> cursors, ControlState control) {
+    public static final PlanState EMPTY = new PlanState(Catalog.EMPTY, null, List.of(), ControlState.INITIAL);
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     public byte[] encode() {
         return new ByteWriter()
@@ -22,16 +26,20 @@ public record PlanState(Catalog activeCatalog, @Nullable Catalog pendingCatalog,
                 .writeBytes(CatalogCodec.encode(activeCatalog))
                 .writeNullable(pendingCatalog, (catalog, writer) -> writer.writeBytes(CatalogCodec.encode(catalog)))
                 .writeList(cursors, (cursor, writer) -> writer.writeLong(cursor))
+                .writeNullable(control, ControlState::writeTo)
                 .toByteArray();
     }
 
     public static PlanState decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        reader.checkVersion("plan state", FORMAT_VERSION);
+        int formatVersion = reader.readVersion("plan state", 1, FORMAT_VERSION);
         return new PlanState(
                 readCatalog(reader),
                 reader.readNullable(PlanState::readCatalog),
-                reader.readList(ByteReader::readLong));
+                reader.readList(ByteReader::readLong),
+                formatVersion == 1
+                        ? ControlState.INITIAL
+                        : requireNonNull(reader.readNullable(ControlState::readFrom)));
     }
 
     private static Catalog readCatalog(ByteReader reader) {

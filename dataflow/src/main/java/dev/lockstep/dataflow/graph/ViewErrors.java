@@ -8,6 +8,8 @@ import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,16 @@ import java.util.stream.Collectors;
 public final class ViewErrors {
     private ViewErrors() {}
 
-    /** Returns this shard's error counts. A view whose sink has failed has that error and no other. */
+    /** Returns this shard's error counts. A view in {@code failedViews} has that error and no other. */
+    public static List<ViewError> listErrors(Graph graph, ErrorCounts counts, Map<Integer, FailureCause> failedViews) {
+        List<ViewError> errors = new ArrayList<>(listErrors(graph, counts));
+        errors.removeIf(error -> failedViews.containsKey(error.viewId()));
+        failedViews.forEach((viewId, cause) -> errors.add(new ViewError(
+                viewId, cause.isOutdated() ? ErrorCode.UNAVAILABLE : ErrorCode.LIMIT_EXCEEDED, 1, cause)));
+        return ViewError.combine(errors);
+    }
+
+    /** Returns this shard's counts of the rows that cause errors. */
     public static List<ViewError> listErrors(Graph graph, ErrorCounts counts) {
         List<ErrorCounts.Entry> entries = counts.listEntries();
         if (entries.isEmpty()) {
@@ -38,26 +49,29 @@ public final class ViewErrors {
                             : Set.of(entry.viewId());
                     viewIds.forEach(viewId -> errors.add(new ViewError(viewId, entry.code(), entry.count())));
                 }
-            } else if (operator instanceof SinkOperator sink) {
-                sink.getViewIds()
-                        .forEach(viewId -> errors.add(
-                                new ViewError(viewId, ErrorCode.LIMIT_EXCEEDED, 1, FailureCause.UNRECORDED)));
             }
         }
         return ViewError.combine(errors);
     }
 
-    /** Returns the ids of all views that depend on an operator, including those that are being backfilled. */
-    public static Set<Integer> findDependentViews(StreamOperator operator) {
-        return findDependentViews(operator, _ -> true);
+    /** Returns the views that {@code node} publishes, which are none unless it is a sink. */
+    public static List<Integer> listViewIds(PhysicalNode node) {
+        return node.operator() instanceof Operator.Sink sink
+                ? Lists.transform(sink.routes(), Operator.Route::viewId)
+                : List.of();
+    }
+
+    /** Returns {@code operators} and all that depend on them. */
+    static Iterable<StreamOperator> listDependents(List<StreamOperator> operators) {
+        Traverser<StreamOperator> traverser =
+                Traverser.forGraph(node -> Lists.transform(node.getConsumers(), StreamOperator.Edge::operator));
+        return traverser.breadthFirst(operators);
     }
 
     /** Returns the ids of the views that depend on an operator, among the sinks that satisfy {@code sinkFilter}. */
     public static Set<Integer> findDependentViews(StreamOperator operator, Predicate<SinkOperator> sinkFilter) {
-        Traverser<StreamOperator> traverser =
-                Traverser.forGraph(node -> Lists.transform(node.getConsumers(), StreamOperator.Edge::operator));
         Set<Integer> viewIds = new TreeSet<>();
-        for (StreamOperator dependent : traverser.breadthFirst(operator)) {
+        for (StreamOperator dependent : listDependents(List.of(operator))) {
             if (dependent instanceof SinkOperator sink && sinkFilter.test(sink)) {
                 viewIds.addAll(sink.getViewIds());
             }

@@ -117,6 +117,7 @@ abstract class JoinOperator extends StreamOperator {
      * whose residual is an error matches in an inner join, and otherwise moves to the error collection.
      */
     final int selectMatches(Batch pairs, int[] selection, int count) {
+        countRows(count);
         if (residual == null || count == 0) {
             return count;
         }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * left row stores the total weight of its matches.
  */
 public final class MultimapJoin extends JoinOperator {
+    /** Up to this many pairs for each stored row are linear work; updating all rows of a unique side takes 2. */
+    private static final int LINEAR_PAIRS_PER_ROW = 4;
+
     private final Arrangement left;
     private final Arrangement right;
     private final StoredSide leftSide;
@@ -36,6 +39,7 @@ public final class MultimapJoin extends JoinOperator {
     private final boolean countsMatches;
     private long pairCount;
     private long matchCount;
+    private long initialRowCount;
 
     public MultimapJoin(OperatorContext context, Operator.Join join) {
         super(context, join);
@@ -66,12 +70,14 @@ public final class MultimapJoin extends JoinOperator {
         }
         pairCount = 0;
         matchCount = 0;
+        initialRowCount = countStoredRows();
         leftDelta.drain(this::joinLeftChunk);
         rightDelta.drain(this::joinRightChunk);
         changedKeys.drain(this::emitChangedGroups);
     }
 
     private void joinLeftChunk(Batch rows) {
+        context.getShard().timer().countAmplifiedRows(rows.getRowCount());
         long[] matchWeights = scratch.allocateColumn();
         Arrays.fill(matchWeights, 0, rows.getRowCount(), 0);
         if (emitsPairs() || hasResidual()) {
@@ -96,6 +102,7 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
+        context.getShard().timer().countAmplifiedRows(rows.getRowCount());
         if (emitsPairs() || hasResidual()) {
             leftSide.forEachPair(rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
                 Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, leftChunk.getRowCount());
@@ -202,14 +209,21 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void countWork(int examinedCount, int emittedCount) {
-        ResourceLimits limits = context.getShard().limits();
+        ResourceLimits limits = context.getShard().getLimits();
         pairCount += examinedCount;
         matchCount += emittedCount;
+        if (pairCount > LINEAR_PAIRS_PER_ROW * Math.max(initialRowCount, countStoredRows())) {
+            context.getShard().timer().beginAmplification();
+        }
         if (pairCount > limits.maxJoinPairsPerStep()) {
-            throw new ResourceLimitException("maxJoinPairsPerStep", limits.maxJoinPairsPerStep());
+            throw new ResourceLimitException("max_join_pairs", limits.maxJoinPairsPerStep(), pairCount);
         }
         if (matchCount > limits.maxJoinRowsPerStep()) {
-            throw new ResourceLimitException("maxJoinRowsPerStep", limits.maxJoinRowsPerStep());
+            throw new ResourceLimitException("max_join_rows", limits.maxJoinRowsPerStep(), matchCount);
         }
+    }
+
+    private long countStoredRows() {
+        return (long) left.getTable().getRowCount() + right.getTable().getRowCount();
     }
 }

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * keys followed by the calls' distinct arguments and sort keys. A changed group is read as a whole, which is also the size
  * of its result.
  */
-public final class OrderedAggregateOperator extends PartitionOperator<OrderedAggregateOperator.Group> {
+public final class OrderedAggregateOperator extends DeferringPartitionOperator<OrderedAggregateOperator.Group> {
+    /** A smaller group is sorted again at each change. */
+    private static final int MIN_SORTED_ROWS = 4096;
+
     private final int keyCount;
     private final ColumnEvaluator storedColumns;
     private final List<Call> calls = new ArrayList<>();
@@ -31,8 +34,9 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
     /** A call whose arguments are the stored columns {@code arguments}. */
     private record Call(boolean isConcatenation, List<Integer> arguments, RowOrdering ordering) {}
 
-    /** During a timestamp, a group's previous output row. */
+    /** During a timestamp, a group's previous output row; and for a large group, its rows in the order of each call. */
     static final class Group {
+        private List<SortedPartition> sortedRows = List.of();
         private long @Nullable [] oldRow;
     }
 
@@ -98,39 +102,72 @@ public final class OrderedAggregateOperator extends PartitionOperator<OrderedAgg
 
     @Override
     void prepareSummary(Partition partition, Group group) {
-        group.oldRow = computeRow(partition);
+        if (group.sortedRows.isEmpty() && partition.getSize() >= MIN_SORTED_ROWS) {
+            group.sortedRows =
+                    calls.stream().map(call -> sortRows(call, partition)).toList();
+        }
+        super.prepareSummary(partition, group);
+        group.oldRow = getLimit(partition) == UNLIMITED ? computeRow(partition, group) : null;
     }
 
     @Override
     void updateSummary(Partition partition, Group group) {
-        long[] newRow = computeRow(partition);
-        if (group.oldRow != null) {
-            addOutput(group.oldRow, -1);
-        }
-        if (newRow != null) {
-            addOutput(newRow, 1);
+        group.sortedRows.forEach(rows -> rows.applyChanges(rows.sortChanges(partition)));
+        if (getLimit(partition) == UNLIMITED) {
+            addRow(group.oldRow, -1);
+            addRow(computeRow(partition, group), 1);
         }
     }
 
-    private long @Nullable [] computeRow(Partition partition) {
+    /** The only output row needs all rows, so a deferred group has none. */
+    @Override
+    int beginDeferral(Partition partition, Group group) {
+        addRow(computeRow(partition, group), -1);
+        return 0;
+    }
+
+    @Override
+    int countRows(Partition partition, Group group) {
+        return partition.getSize();
+    }
+
+    @Override
+    void addDeferredOutput(Partition partition, Group group, int from, int to) {
+        if (to == partition.getSize()) {
+            addRow(computeRow(partition, group), 1);
+        }
+    }
+
+    private void addRow(long @Nullable [] row, long weight) {
+        if (row != null) {
+            addOutput(row, weight);
+        }
+    }
+
+    private static SortedPartition sortRows(Call call, Partition partition) {
+        return new SortedPartition(call.ordering(), partition.listRows(call.ordering()));
+    }
+
+    private long @Nullable [] computeRow(Partition partition, Group group) {
         if (partition.getSize() == 0) {
             return null;
         }
         long[] words = Arrays.copyOf(partition.getKey().words(), keyCount + calls.size());
         for (int index = 0; index < calls.size(); index++) {
             Call call = calls.get(index);
+            SortedPartition rows = group.sortedRows.isEmpty() ? sortRows(call, partition) : group.sortedRows.get(index);
             words[keyCount + index] = call.isConcatenation()
-                    ? concatenate(call, partition)
-                    : partition.listRows(call.ordering())
-                            .getFirst()[call.arguments().getFirst()];
+                    ? concatenate(call, rows)
+                    : rows.getRow(0)[call.arguments().getFirst()];
         }
         return words;
     }
 
-    private long concatenate(Call call, Partition partition) {
+    private long concatenate(Call call, SortedPartition rows) {
         TextConcatenation text = new TextConcatenation(pool);
         int[] sortColumns = call.ordering().getSortColumns();
-        for (long[] row : partition.listRows(call.ordering())) {
+        for (int index = 0; index < rows.getSize(); index++) {
+            long[] row = rows.getRow(index);
             for (int column : sortColumns) {
                 if (Words.isError(row[column])) {
                     return row[column];

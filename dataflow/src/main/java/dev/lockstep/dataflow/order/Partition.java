@@ -1,6 +1,8 @@
 package dev.lockstep.dataflow.order;
 
+import com.google.common.math.LongMath;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.state.RowTable;
@@ -95,14 +97,18 @@ final class Partition implements RowSource {
     List<long[]> listRows(RowOrdering ordering) {
         List<long[]> rows = new ArrayList<>();
         forEachRow((words, weight) -> appendCopies(rows, words.clone(), weight));
-        rows.sort(ordering);
+        rows.sort(ordering::compareCharged);
         return rows;
     }
 
     static void appendCopies(List<long[]> rows, long[] row, long count) {
         if (count > PartitionOperator.MAX_EXPANDED_ROWS - rows.size()) {
-            throw new ResourceLimitException("MAX_EXPANDED_ROWS", PartitionOperator.MAX_EXPANDED_ROWS);
+            throw new ResourceLimitException(
+                    "max_partition_rows",
+                    PartitionOperator.MAX_EXPANDED_ROWS,
+                    LongMath.saturatedAdd(count, rows.size()));
         }
+        WorkBudget.chargeCurrent(count + WorkBudget.UNITS_PER_ROW);
         rows.addAll(Collections.nCopies((int) count, row));
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -80,6 +82,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     final void addOutput(long[] words, long weight) {
         outputChunk.appendRow(words, weight);
         if (outputChunk.getRowCount() == Scratch.CHUNK_ROWS) {
+            WorkBudget.chargeCurrent(Scratch.CHUNK_ROWS * WorkBudget.UNITS_PER_ROW);
             output.addRows(outputChunk);
             outputChunk.clear();
         }
@@ -95,19 +98,38 @@ abstract class PartitionOperator<S> extends StreamOperator {
         RowTable table = state.getTable();
         Set<Partition.Key> keys = new HashSet<>();
         for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {
-            long[] key = new long[partitionColumns.length];
-            for (int column = 0; column < key.length; column++) {
-                key[column] = table.get(row, column);
-            }
-            keys.add(new Partition.Key(key));
+            keys.add(readKey(table, row));
         }
-        for (Partition.Key key : keys) {
-            Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
-            partition.setFirstRow(table.findGroup(key.words()));
-            S summary = createSummary(partition);
-            cacheSummary(partition, summary);
-            visitor.accept(summary);
-        }
+        keys.forEach(key -> visitPartition(key, (_, summary) -> visitor.accept(summary)));
+    }
+
+    /** Returns the leading columns of a row as the key of a partition. */
+    final Partition.Key readKey(RowTable table, int row) {
+        long[] key = new long[partitionColumns.length];
+        Arrays.setAll(key, column -> table.get(row, column));
+        return new Partition.Key(key);
+    }
+
+    /** Passes a partition without changes, and its summary, to {@code visitor}. */
+    final void visitPartition(Partition.Key key, BiConsumer<Partition, S> visitor) {
+        Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
+        partition.setFirstRow(state.getTable().findGroup(key.words()));
+        S summary = takeSummary(partition);
+        cacheSummary(partition, summary);
+        visitor.accept(partition, summary);
+    }
+
+    /** Runs {@code producer}, which calls {@link #addOutput}, and emits its consolidated output. */
+    final void collectOutput(Runnable producer) {
+        outputChunk = scratch.allocateBatch(context.getNode().valueTypes().size());
+        producer.run();
+        output.addRows(outputChunk);
+        output.drain(this::emitOutput);
+    }
+
+    private S takeSummary(Partition partition) {
+        S cached = partition.getSize() < MIN_CACHED_ROWS ? null : cache.remove(partition.getKey());
+        return cached != null ? cached : createSummary(partition);
     }
 
     private void cacheSummary(Partition partition, S summary) {
@@ -123,7 +145,13 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
         delta.clear();
         input.drain(delta::appendAll);
-        outputChunk = scratch.allocateBatch(context.getNode().valueTypes().size());
+        collectOutput(this::updateAllPartitions);
+        if (delta.getRowCount() > MAX_RETAINED_DELTA_ROWS) {
+            delta = new Batch(delta.getColumnCount());
+        }
+    }
+
+    private void updateAllPartitions() {
         int[] rows = new int[delta.getRowCount()];
         int[] ends = sortByPartition(rows);
         for (int from = 0, to = 0; from < ends.length; from = to) {
@@ -137,11 +165,6 @@ abstract class PartitionOperator<S> extends StreamOperator {
             long mark = scratch.getMark();
             updatePartitions(rows, firstIndex, Arrays.copyOfRange(ends, from, to));
             scratch.release(mark);
-        }
-        output.addRows(outputChunk);
-        output.drain(this::emitOutput);
-        if (delta.getRowCount() > MAX_RETAINED_DELTA_ROWS) {
-            delta = new Batch(delta.getColumnCount());
         }
     }
 
@@ -161,6 +184,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Updates consecutive partitions, whose changes are the delta's rows from {@code rows[firstIndex]} on. */
     private void updatePartitions(int[] rows, int firstIndex, int[] ends) {
+        WorkBudget.chargeCurrent((ends[ends.length - 1] - firstIndex) * WorkBudget.UNITS_PER_ROW);
         Batch deltaKeys = Batches.projectColumns(delta, partitionColumns);
         Batch keys = scratch.allocateBatch(partitionColumns.length);
         List<Partition> partitions = new ArrayList<>(ends.length);
@@ -172,8 +196,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         state.prefetchRows(locatePartitions(keys, partitions), ends.length, MIN_CACHED_ROWS);
         List<S> summaries = new ArrayList<>(ends.length);
         for (Partition partition : partitions) {
-            S cached = partition.getSize() < MIN_CACHED_ROWS ? null : cache.remove(partition.getKey());
-            summaries.add(cached != null ? cached : createSummary(partition));
+            summaries.add(takeSummary(partition));
             prepareSummary(partition, summaries.getLast());
         }
         storeChanges(rows, firstIndex, ends[ends.length - 1]);
@@ -197,7 +220,10 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     private void storeChanges(int[] rows, int from, int to) {
         if (to - from == delta.getRowCount()) {
-            scratch.forEachChunk(delta, state::addRows);
+            scratch.forEachChunk(delta, chunk -> {
+                WorkBudget.chargeCurrent(chunk.getRowCount() * WorkBudget.UNITS_PER_ROW);
+                state.addRows(chunk);
+            });
             return;
         }
         long mark = scratch.getMark();

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.order;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.SortKey;
@@ -50,6 +51,12 @@ final class RowOrdering implements Comparator<long[]> {
     @Override
     public int compare(long[] left, long[] right) {
         return compareAt(left, 0, right);
+    }
+
+    /** Like {@link #compare}, for a sort of any length, which the current {@link WorkBudget} can abort. */
+    int compareCharged(long[] left, long[] right) {
+        WorkBudget.chargeCurrent(WorkBudget.UNITS_PER_ROW);
+        return compare(left, right);
     }
 
     /** Like {@link #compare}, for a left row that starts at {@code leftOffset}. */

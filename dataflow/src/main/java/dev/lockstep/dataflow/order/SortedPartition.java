@@ -1,6 +1,8 @@
 package dev.lockstep.dataflow.order;
 
+import dev.lockstep.core.WorkBudget;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,8 @@ import java.util.function.IntPredicate;
 
 /** A window partition's rows in order, duplicates repeated, with the searches that frames need. */
 final class SortedPartition {
+    private static final long SEARCH_UNITS = 8 * WorkBudget.UNITS_PER_ROW;
+
     private final RowOrdering ordering;
     private final List<long[]> rows;
     /** By function, the aggregate of a prefix of the rows, so that appending does not read the whole partition. */
@@ -43,6 +47,7 @@ final class SortedPartition {
 
     /** Returns the first index that satisfies a predicate that holds from some index on, or the size. */
     int findFirstIndex(IntPredicate predicate) {
+        WorkBudget.chargeCurrent(SEARCH_UNITS);
         int low = 0;
         int high = rows.size();
         while (low < high) {
@@ -76,6 +81,14 @@ final class SortedPartition {
         return row + 1 == rows.size() || isFirstPeer(row + 1)
                 ? row + 1
                 : findFirstIndex(index -> ordering.compareSortKeys(rows.get(index), rows.get(row)) > 0);
+    }
+
+    /** Returns the changes of {@code partition} in the order of the rows. */
+    List<Change> sortChanges(Partition partition) {
+        List<Change> changes = new ArrayList<>();
+        partition.forEachChange((words, weight) -> changes.add(new Change(words.clone(), weight)));
+        changes.sort(Comparator.comparing(Change::row, ordering::compareCharged));
+        return changes;
     }
 
     /** Applies sorted changes by rewriting the rows from the first change on. */

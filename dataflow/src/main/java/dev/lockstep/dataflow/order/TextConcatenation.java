@@ -5,6 +5,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 
 /** Builds the result of STRING_AGG. */
 final class TextConcatenation {
@@ -21,6 +22,7 @@ final class TextConcatenation {
 
     /** Appends {@code text} unless it is NULL, after {@code delimiter} unless it is the first. */
     void append(long text, long delimiter) {
+        WorkBudget.chargeCurrent(WorkBudget.UNITS_PER_ROW);
         if (error != 0 || text == Words.NULL) {
             return;
         }

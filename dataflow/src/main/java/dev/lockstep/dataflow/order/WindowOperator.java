@@ -9,7 +9,6 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.logical.WindowCall;
 import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +19,7 @@ import java.util.function.IntToLongFunction;
  * their frames; dOut = the results of those ranges after the change - their results before it. A stored row is the input
  * row followed by the calls' arguments and frame bounds.
  */
-public final class WindowOperator extends PartitionOperator<SortedPartition> {
+public final class WindowOperator extends DeferringPartitionOperator<SortedPartition> {
     private final int inputCount;
     private final ColumnEvaluator storedColumns;
     private final RowOrdering ordering;
@@ -75,19 +74,48 @@ public final class WindowOperator extends PartitionOperator<SortedPartition> {
 
     @Override
     void updateSummary(Partition partition, SortedPartition rows) {
-        List<SortedPartition.Change> changes = new ArrayList<>();
-        partition.forEachChange((words, weight) -> changes.add(new SortedPartition.Change(words.clone(), weight)));
-        changes.sort(Comparator.comparing(SortedPartition.Change::row, ordering));
-        List<Range> ranges = findAffectedRanges(rows, changes);
+        List<SortedPartition.Change> changes = rows.sortChanges(partition);
+        int limit = getLimit(partition);
+        List<Range> ranges = limit == 0 ? List.of() : findAffectedRanges(rows, changes);
+        if (limit != UNLIMITED) {
+            addShiftedResults(rows, ranges, limit);
+        }
         for (Range range : ranges) {
-            addResults(rows, range.from(), range.to(), -1);
+            addResults(rows, range.from(), Math.min(range.to(), limit), -1);
         }
         rows.applyChanges(changes);
         int shift = 0;
         for (Range range : ranges) {
-            addResults(rows, range.from() + shift, range.to() + shift + range.growth(), 1);
+            addResults(rows, range.from() + shift, Math.min(range.to() + shift + range.growth(), limit), 1);
             shift += range.growth();
         }
+    }
+
+    /** Retracts the unaffected rows that the changes move beyond {@code limit}, and inserts those that move below it. */
+    private void addShiftedResults(SortedPartition rows, List<Range> ranges, int limit) {
+        int shift = 0;
+        for (int index = 0; index < ranges.size(); index++) {
+            shift += ranges.get(index).growth();
+            int from = ranges.get(index).to();
+            int to = index + 1 < ranges.size() ? ranges.get(index + 1).from() : rows.getSize();
+            addResults(rows, Math.max(from, limit - shift), Math.min(to, limit), -1);
+            addResults(rows, Math.max(from, limit), Math.min(to, limit - shift), 1);
+        }
+    }
+
+    @Override
+    int beginDeferral(Partition partition, SortedPartition rows) {
+        return rows.getSize();
+    }
+
+    @Override
+    int countRows(Partition partition, SortedPartition rows) {
+        return rows.getSize();
+    }
+
+    @Override
+    void addDeferredOutput(Partition partition, SortedPartition rows, int from, int to) {
+        addResults(rows, from, to, 1);
     }
 
     private List<Range> findAffectedRanges(SortedPartition rows, List<SortedPartition.Change> changes) {
@@ -114,7 +142,7 @@ public final class WindowOperator extends PartitionOperator<SortedPartition> {
     }
 
     private void addResults(SortedPartition rows, int from, int to, long weight) {
-        if (from == to) {
+        if (from >= to) {
             return;
         }
         List<IntToLongFunction> evaluators = functions.stream()

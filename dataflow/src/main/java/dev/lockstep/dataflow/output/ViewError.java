@@ -37,16 +37,32 @@ public record ViewError(
         return sums.values().stream().filter(error -> error.rowCount != 0).toList();
     }
 
+    /** Returns the causes of the failed views among {@code errors}, by view id. */
+    public static Map<Integer, FailureCause> listFailures(List<ViewError> errors) {
+        Map<Integer, FailureCause> failures = new TreeMap<>();
+        for (ViewError error : errors) {
+            if (error.failure != null) {
+                failures.put(error.viewId, error.failure);
+            }
+        }
+        return failures;
+    }
+
     private ViewError addError(ViewError other) {
         return new ViewError(viewId, code, rowCount + other.rowCount, failure != null ? failure : other.failure);
     }
 
     /** Returns the text that clients see. */
     public String getMessage() {
-        return failure == null
-                ? code.getDescription()
-                : "the view is suspended: %s; rebuild it with REFRESH MATERIALIZED VIEW, or drop it"
-                        .formatted(failure.message());
+        if (failure == null) {
+            return code.getDescription();
+        }
+        return "the view is suspended: %s; %s"
+                .formatted(
+                        failure.message(),
+                        failure.isOutdated()
+                                ? "it is rebuilt automatically"
+                                : "rebuild it with REFRESH MATERIALIZED VIEW, or drop it");
     }
 
     public void writeTo(ByteWriter writer) {

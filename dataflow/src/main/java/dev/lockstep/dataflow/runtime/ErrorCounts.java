@@ -19,7 +19,7 @@ public final class ErrorCounts {
     /** The view id of an error that belongs to every view that depends on the operator. */
     public static final int ALL_VIEWS = -1;
 
-    /** The view id of the entry that marks an operator as failed. */
+    /** The view id of the entry with which release 0.1.0 marked an operator as failed. */
     private static final int FAILED = -2;
 
     private static final int KEY_WIDTH = 3;
@@ -50,10 +50,6 @@ public final class ErrorCounts {
             entries.add(new Entry(table.get(row, 0), (int) table.get(row, 1), code, table.get(row, KEY_WIDTH)));
         }
         return entries;
-    }
-
-    public void markFailed(long owner) {
-        table.set(table.findOrInsert(new long[] {owner, FAILED, ErrorCode.LIMIT_EXCEEDED.getId()}), KEY_WIDTH, 1);
     }
 
     public Set<Long> listFailedOwners() {

@@ -87,6 +87,18 @@ public final class OperatorContext {
         return deltaTables.getLast();
     }
 
+    /** Returns the number of stored rows. */
+    public long getRowCount() {
+        return tables.stream().mapToLong(RowTable::getRowCount).sum()
+                + deltaTables.stream().mapToLong(DeltaTable::getRowCount).sum();
+    }
+
+    /** Returns the native memory of the stored rows. */
+    public long getSizeBytes() {
+        return tables.stream().mapToLong(RowTable::getSizeBytes).sum()
+                + deltaTables.stream().mapToLong(DeltaTable::getSizeBytes).sum();
+    }
+
     public List<DeltaTable> getDeltaTables() {
         return deltaTables;
     }

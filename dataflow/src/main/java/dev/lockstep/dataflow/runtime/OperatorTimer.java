@@ -1,43 +1,112 @@
 package dev.lockstep.dataflow.runtime;
 
-import dev.lockstep.core.ValuePool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Attributes a shard's elapsed time to the operator that is running, which excludes the time of its consumers. It is off
- * by default, because it reads the clock twice per chunk and operator; turn it on to find the slow operators of a plan.
- */
+/** Attributes a shard's elapsed time to the operator that is running. It reads the clock twice per chunk and operator. */
 public final class OperatorTimer {
-    private boolean isEnabled;
+    private final List<StreamOperator> stepOperators = new ArrayList<>();
+    private LongSupplier clock = () -> 0;
     private @Nullable StreamOperator running;
-    private @Nullable HeapGuard heapGuard;
+    private @Nullable StreamOperator amplifier;
+    private long stepNumber;
     private long startNanos;
+    private long stepNanos;
+    private long unattributedNanos;
+    private long longestIntervalNanos;
 
-    public void enable() {
-        isEnabled = true;
+    /** Starts measuring with {@code nanosClock}. */
+    public void setClock(LongSupplier nanosClock) {
+        clock = nanosClock;
     }
 
-    /** Also attributes the heap allocations to the running operator, whose large values can fill the heap in one chunk. */
-    public void setHeapGuard(HeapGuard guard, ValuePool pool) {
-        heapGuard = guard;
-        pool.setLargeValueListener(() -> guard.chargeAllocations(running));
+    public void beginStep() {
+        stepNumber++;
+        stepOperators.clear();
+        stepNanos = 0;
+        unattributedNanos = 0;
+        longestIntervalNanos = 0;
     }
 
-    /** Makes {@code next} the running operator and returns the previous one; null stands for none. */
+    /** Skips the time since the last {@link #chargeInterval}, in which the shard waited. */
+    public void resumeStep() {
+        startNanos = clock.getAsLong();
+    }
+
+    /** Attributes the time since the last call. */
+    public void chargeInterval() {
+        long nanos = clock.getAsLong() - startNanos;
+        startNanos += nanos;
+        stepNanos += nanos;
+        if (running == null) {
+            unattributedNanos += nanos;
+            return;
+        }
+        longestIntervalNanos = Math.max(longestIntervalNanos, nanos);
+        running.getUsage().totalNanos += nanos;
+        running.getUsage().stepNanos += nanos;
+        if (amplifier != null) {
+            amplifier.getUsage().amplifiedNanos += nanos;
+        }
+    }
+
+    /** Notes that the running operator's work, until it returns, is no longer linear in its input and its state. */
+    public void beginAmplification() {
+        if (amplifier == null) {
+            amplifier = running;
+        }
+    }
+
+    /** Counts input rows that the running operator has finished, if it is amplifying. */
+    public void countAmplifiedRows(int rowCount) {
+        if (amplifier != null) {
+            amplifier.getUsage().amplifiedRowCount += rowCount;
+        }
+    }
+
+    public @Nullable StreamOperator getRunningOperator() {
+        return running;
+    }
+
+    /** Returns the operators that have run in this step. */
+    public List<StreamOperator> getStepOperators() {
+        return stepOperators;
+    }
+
+    public long getStepNanos() {
+        return stepNanos;
+    }
+
+    /** Returns the step's time outside the operators, most of which applies its transactions to the tables. */
+    public long getUnattributedNanos() {
+        return unattributedNanos;
+    }
+
+    /** Returns the longest time in an operator without a reading of the clock: a pause, or the generation of code. */
+    public long getLongestIntervalNanos() {
+        return longestIntervalNanos;
+    }
+
+    /** Makes {@code operator} the running one, and returns its caller or null. */
     @Nullable
-    StreamOperator switchTo(@Nullable StreamOperator next) {
-        StreamOperator previous = running;
-        running = next;
-        if (heapGuard != null) {
-            heapGuard.handleSwitch(previous);
+    StreamOperator enterOperator(StreamOperator operator) {
+        chargeInterval();
+        if (operator.getUsage().stepNumber != stepNumber) {
+            operator.getUsage().beginStep(stepNumber);
+            stepOperators.add(operator);
         }
-        if (isEnabled) {
-            long nowNanos = System.nanoTime();
-            if (previous != null) {
-                previous.addSelfNanos(nowNanos - startNanos);
-            }
-            startNanos = nowNanos;
+        StreamOperator caller = running;
+        running = operator;
+        return caller;
+    }
+
+    void returnToOperator(@Nullable StreamOperator caller) {
+        chargeInterval();
+        if (amplifier != null && amplifier.equals(running)) {
+            amplifier = null;
         }
-        return previous;
+        running = caller;
     }
 }

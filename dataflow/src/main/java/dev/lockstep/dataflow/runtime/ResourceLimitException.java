@@ -4,11 +4,7 @@ package dev.lockstep.dataflow.runtime;
 public final class ResourceLimitException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public ResourceLimitException(String limitName, long limit) {
-        super("exceeded %s=%d".formatted(limitName, limit));
-    }
-
     public ResourceLimitException(String limitName, long limit, long value) {
-        super("value=%d exceeds %s=%d".formatted(value, limitName, limit));
+        super("the value %d exceeds %s=%d".formatted(value, limitName, limit));
     }
 }

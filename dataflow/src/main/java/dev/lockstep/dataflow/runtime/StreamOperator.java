@@ -1,9 +1,17 @@
 package dev.lockstep.dataflow.runtime;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WorkBudget;
+import dev.lockstep.dataflow.control.FailureCause;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a shard's dataflow. Within a timestamp it receives chunks of its inputs' deltas in any order and at any
@@ -11,7 +19,8 @@ import java.util.List;
  * belongs to the caller, has at most {@link Scratch#CHUNK_ROWS} rows and must not be modified.
  *
  * <p>An operator that overflows a weight or exceeds a {@link ResourceLimits resource limit} fails: it ignores its input
- * from then on, and so do the operators that depend on it.
+ * from then on, and so do the operators that depend on it. Every loop must charge the current {@link WorkBudget}, whose
+ * monitor stops a failed operator; receiving, emitting and {@link #countRows} do that.
  */
 public abstract class StreamOperator {
     protected final OperatorContext context;
@@ -19,10 +28,10 @@ public abstract class StreamOperator {
     protected final Scratch scratch;
     private final List<Edge> consumers = new ArrayList<>();
     private final OperatorTimer timer;
-    private final Runnable memoryCheck;
-    private boolean hasFailed;
+
+    private final OperatorUsage usage = new OperatorUsage();
+    private @Nullable FailureCause failure;
     private long inputRowCount;
-    private long selfNanos;
 
     /** A consumer of an operator's output. */
     public record Edge(StreamOperator operator, int inputIndex) {}
@@ -30,7 +39,7 @@ public abstract class StreamOperator {
     protected StreamOperator(OperatorContext context) {
         this.context = context;
         this.timer = context.getShard().timer();
-        this.memoryCheck = context.getShard().memoryCheck();
+
         this.pool = context.getShard().getPool();
         this.scratch = context.getShard().scratch();
     }
@@ -51,6 +60,7 @@ public abstract class StreamOperator {
 
     /** Passes a chunk to every consumer. */
     protected final void emit(Batch rows) {
+        countRows(rows.getRowCount());
         for (Edge edge : consumers) {
             edge.operator().push(edge.inputIndex(), rows);
         }
@@ -65,47 +75,71 @@ public abstract class StreamOperator {
         }
     }
 
+    /** Counts rows that the operator has worked on. */
+    protected final void countRows(int rowCount) {
+        usage.stepRowCount += rowCount;
+        WorkBudget.chargeCurrent(rowCount * WorkBudget.UNITS_PER_ROW);
+    }
+
     public final void push(int inputIndex, Batch rows) {
-        if (hasFailed || rows.isEmpty()) {
-            return;
+        if (failure == null && !rows.isEmpty()) {
+
+            inputRowCount += rows.getRowCount();
+            runOperator(inputIndex, rows);
         }
-        memoryCheck.run();
-        inputRowCount += rows.getRowCount();
-        long mark = scratch.getMark();
-        StreamOperator caller = timer.switchTo(this);
-        try {
-            accept(inputIndex, rows);
-        } catch (ArithmeticException | ResourceLimitException _) {
-            fail();
-        }
-        timer.switchTo(caller);
-        scratch.release(mark);
     }
 
     public final void finishInput() {
-        if (hasFailed) {
-            return;
+        if (failure == null) {
+            runOperator(0, null);
         }
+    }
+
+    /** Accepts {@code rows}, or flushes if they are null. After an unexpected exception the timer still names the operator. */
+    private void runOperator(int inputIndex, @Nullable Batch rows) {
         long mark = scratch.getMark();
-        StreamOperator caller = timer.switchTo(this);
+        StreamOperator caller = timer.enterOperator(this);
         try {
-            flush();
-        } catch (ArithmeticException | ResourceLimitException _) {
-            fail();
+            if (rows == null) {
+                flush();
+            } else {
+                countRows(rows.getRowCount());
+                accept(inputIndex, rows);
+            }
+        } catch (ResourceLimitException limit) {
+            context.getShard().failures().reportFailure(this, requireNonNull(limit.getMessage()));
+        } catch (ArithmeticException exception) {
+            if (!String.valueOf(exception.getMessage()).endsWith("overflow")) {
+                throw exception;
+            }
+            context.getShard()
+                    .failures()
+                    .reportFailure(this, "the multiplicity of a row exceeds max_multiplicity=" + Long.MAX_VALUE);
+        } catch (OperatorStoppedException _) {
+            checkState(hasFailed(), "operator=%s was stopped without a failure", context.getStateName());
         }
-        timer.switchTo(caller);
+        timer.returnToOperator(caller);
         scratch.release(mark);
     }
 
-    public final void fail() {
-        if (!hasFailed) {
-            hasFailed = true;
-            context.getShard().errors().markFailed(context.getOwner());
+    /** Fails this operator and all that depend on it. Of several causes, each keeps the one that was committed first. */
+    public final void fail(FailureCause cause) {
+        Deque<StreamOperator> remaining = new ArrayDeque<>(List.of(this));
+        while (!remaining.isEmpty()) {
+            StreamOperator operator = remaining.remove();
+            if (operator.failure == null || cause.id() < operator.failure.id()) {
+                operator.failure = cause;
+                operator.consumers.forEach(edge -> remaining.add(edge.operator()));
+            }
         }
     }
 
     public final boolean hasFailed() {
-        return hasFailed;
+        return failure != null;
+    }
+
+    public final @Nullable FailureCause getFailure() {
+        return failure;
     }
 
     public final List<Edge> getConsumers() {
@@ -121,12 +155,7 @@ public abstract class StreamOperator {
         return inputRowCount;
     }
 
-    /** Returns the time that the {@link OperatorTimer} has attributed to the operator. */
-    public final long getSelfNanos() {
-        return selfNanos;
-    }
-
-    final void addSelfNanos(long nanos) {
-        selfNanos += nanos;
+    public final OperatorUsage getUsage() {
+        return usage;
     }
 }

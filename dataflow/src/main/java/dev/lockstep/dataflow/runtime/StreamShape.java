@@ -60,7 +60,8 @@ public record StreamShape(
     /** Returns the layout of a table whose key words are the given columns, placed as the stream is. */
     public TableLayout createLayout(int[] keyColumns, int valueWidth) {
         if (keyColumns.length + valueWidth > MAX_STORED_WIDTH) {
-            throw new ResourceLimitException("MAX_STORED_WIDTH", MAX_STORED_WIDTH);
+            throw new ResourceLimitException(
+                    "max_stored_columns", MAX_STORED_WIDTH, (long) keyColumns.length + valueWidth);
         }
         int[] positions = distribution.columns().stream()
                 .mapToInt(column -> Ints.indexOf(keyColumns, column))

@@ -21,8 +21,6 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
-import dev.lockstep.state.RowTable;
-import dev.lockstep.state.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -122,21 +120,15 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     /** Makes the views readable; {@code input} is the operator that feeds this sink. */
     public void registerViews(ShardReader reader, StreamOperator input) {
         for (int route = 0; route < routeCount; route++) {
-            ViewSource source = hasFailed() || input.hasFailed() ? createEmptySource() : createSource(route, input);
-            reader.setView(getViewIds().get(route), source);
+            if (!hasFailed()) {
+                reader.setView(getViewIds().get(route), createSource(route, input));
+            }
         }
     }
 
     /** Appends the timestamp's nonempty deltas. */
     public void takeDeltas(List<ViewDelta> deltas) {
         writer.takeDeltas(hasFailed() ? new ArrayList<>() : deltas);
-    }
-
-    private ViewSource createEmptySource() {
-        RowTable table = context.getShard()
-                .store()
-                .openTable("empty", TableLayout.of(1, 0).withVersioning(true));
-        return new ViewSource(table, List.of(), _ -> new Batch(viewColumns.length));
     }
 
     private ViewSource createSource(int route, StreamOperator input) {

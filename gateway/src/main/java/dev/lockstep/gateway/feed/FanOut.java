@@ -1,5 +1,9 @@
 package dev.lockstep.gateway.feed;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
@@ -141,6 +145,7 @@ final class FanOut {
 
     /** Applies timestamps that have the same errors, and of which only the last can have events. */
     private void applyRun(List<CompletedTimestamp> run, boolean isLive) {
+        endFeedsOfRebuiltViews(run.getFirst().errors());
         flushBeforeNewErrors(run.getFirst().errors());
         buffers.appendDeltas(run);
         position = run.getLast().timestamp();
@@ -179,6 +184,23 @@ final class FanOut {
                             .anyMatch(member -> member.subscriber().getViewIds().contains(error.viewId()))) {
                         flushGroup(group, 1);
                     }
+                }
+            }
+        }
+    }
+
+    /** No delta leads from the last rows of a failed view to those after its rebuild. */
+    private void endFeedsOfRebuiltViews(List<ViewError> nextErrors) {
+        for (int viewId : Sets.difference(
+                ViewError.listFailures(errors).keySet(),
+                ViewError.listFailures(nextErrors).keySet())) {
+            for (Subscriber subscriber : getSubscribers()) {
+                int viewIndex = Iterables.indexOf(subscriber.views, view -> view.id() == viewId);
+                if (viewIndex >= 0 && subscriber.viewCursors[viewIndex] <= position) {
+                    subscriber.fail(LockstepException.format(
+                            ErrorCode.CURSOR_EXPIRED,
+                            "view \"%s\" was rebuilt; subscribe without a cursor",
+                            subscriber.views.get(viewIndex).name()));
                 }
             }
         }

@@ -2,7 +2,11 @@ package dev.lockstep.gateway.http;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.ViewUsage;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
@@ -15,6 +19,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.worker.status.ViewStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,13 +73,24 @@ record StatusEndpoint(Gateway gateway) {
         CatalogUser user = Authenticator.requireUser(catalog, principal.userName());
         Map<Integer, Long> sourceLags =
                 gateway.getStatusReporter().getConnectors().computeSourceLags(catalog);
+        Map<Integer, ViewUsage> usageByView =
+                ViewUsage.sumShards(Lists.transform(shards, ShardStatistics::usageByView));
+        Map<Integer, String> reasonsByView = Maps.transformValues(gateway.getFailedViews(), FailureCause::message);
         for (CatalogView view : catalog.getMaterializedViews()) {
             if (user.hasGrant(new Grant(Privilege.READ, view.id()))) {
                 ObjectNode fields = views.addObject()
                         .put("name", view.name())
                         .put("source_lag_ms", sourceLags.get(view.id()))
                         .removeNulls();
-                if (!shards.isEmpty()) {
+                new ViewStatus(
+                                view.name(),
+                                usageByView.getOrDefault(view.id(), ViewUsage.NONE),
+                                reasonsByView.get(view.id()))
+                        .describeFields()
+                        .forEach(fields::putPOJO);
+                if (shards.isEmpty()) {
+                    fields.remove(List.of("cpu_ms", "own_state_bytes"));
+                } else {
                     fields.put(
                             "state_bytes",
                             shards.stream()

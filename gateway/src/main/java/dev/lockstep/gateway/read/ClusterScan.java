@@ -38,7 +38,7 @@ public final class ClusterScan implements RowScan {
         });
     }
 
-    /** Workers that replay the log without a dropped view report it as having exceeded a limit. */
+    /** Workers suspend a slow view as soon as they hear of its drop. */
     private CompletableFuture<Result> explainFailure(LockstepException failure) {
         return switch (failure.getCode()) {
             case CURSOR_EXPIRED ->
@@ -84,7 +84,7 @@ public final class ClusterScan implements RowScan {
         return viewStates
                 .getViewState(snapshot.catalog(), view.id(), request.timestamp())
                 .thenAccept(state -> {
-                    if (!state.isActive()) {
+                    if (!state.isActive() && state.error() == null) {
                         throw LockstepException.format(
                                 ErrorCode.TIMESTAMP_COMPACTED,
                                 "view \"%s\" has no contents at timestamp=%d: it was created later or was still backfilling",

@@ -64,7 +64,7 @@ public final class ScanRouter {
     private static ScanResult checkNotFailed(ScanResult result) {
         for (ReadPage page : result.pages()) {
             for (ViewError error : page.errors()) {
-                if (error.code() == ErrorCode.LIMIT_EXCEEDED) {
+                if (error.failure() != null) {
                     throw new LockstepException(error.code(), error.getMessage());
                 }
             }

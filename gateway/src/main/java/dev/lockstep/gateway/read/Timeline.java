@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -47,6 +48,7 @@ public final class Timeline {
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
     private State state = State.INITIAL;
     private double backfillProgress = 1;
+    private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private volatile long publishedTimestamp;
     private volatile long publishedMillis;
 
@@ -65,6 +67,11 @@ public final class Timeline {
         return Math.max(0, environment.getClock().getMonotonicMillis() - publishedMillis);
     }
 
+    /** Returns the causes of the views that have failed at the newest published timestamp, by view id. Thread-safe. */
+    public Map<Integer, FailureCause> getFailedViews() {
+        return failedViews;
+    }
+
     public double getBackfillProgress() {
         return backfillProgress;
     }
@@ -80,6 +87,7 @@ public final class Timeline {
         State next = State.of(completed);
         if (statesByTimestamp.isEmpty() || !next.equals(state)) {
             statesByTimestamp.put(completed.timestamp(), next);
+            failedViews = ViewError.listFailures(next.errors());
         }
         if (statesByTimestamp.size() > MAX_CHANGE_COUNT) {
             statesByTimestamp.pollFirstEntry();

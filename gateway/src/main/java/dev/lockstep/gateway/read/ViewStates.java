@@ -2,6 +2,7 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.worker.client.WorkerClient;
@@ -38,7 +39,18 @@ public final class ViewStates {
 
     /** Waits until timestamp is published. Fails with CURSOR_EXPIRED if history does not reach back to it. */
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
-        return getViewState(catalogs.getCatalog(), viewId, timestamp);
+        return getViewState(catalogs.getCatalog(), viewId, timestamp).thenApply(state -> {
+            // A replica that heard of the failure late has rows where a subscriber may have been sent the error.
+            FailureCause failure = timeline.getFailedViews().get(viewId);
+            if (failure != null && state.error() == null && failure.id() != 0 && failure.timestamp() <= timestamp) {
+                throw LockstepException.format(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "a view has been suspended since before cursor=%d: %s",
+                        timestamp,
+                        failure.message());
+            }
+            return state;
+        });
     }
 
     /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */

@@ -102,6 +102,15 @@ public final class Catalog {
                 .toList();
     }
 
+    /** Returns the views that {@code base} lacks, or has with another definition or creation version. */
+    public List<CatalogView> listChangedViews(Catalog base) {
+        return relations.listChangesSince(base.relations).stream()
+                .map(change -> findRelation(change.key()))
+                .filter(CatalogView.class::isInstance)
+                .map(CatalogView.class::cast)
+                .toList();
+    }
+
     /** Returns whether this catalog may refuse a write that {@code base} allows. */
     public boolean restrictsWritesOf(Catalog base) {
         return tables.listChangesSince(base.tables).stream().anyMatch(change -> change.oldValue() != null)

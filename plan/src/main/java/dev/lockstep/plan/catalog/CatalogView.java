@@ -17,6 +17,7 @@ import java.util.List;
  * @param queryText the defining query as written
  * @param dependencyIds the relations that the query names directly, plain views included
  * @param historyRetention how long feed cursors of a materialized view stay valid
+ * @param bindingRevision the {@link #BINDING_REVISION} of the release that bound {@code plan}
  */
 public record CatalogView(
         int id,
@@ -27,12 +28,55 @@ public record CatalogView(
         List<SortKey> ordering,
         String queryText,
         List<Integer> dependencyIds,
-        Duration historyRetention)
+        Duration historyRetention,
+        int bindingRevision)
         implements CatalogRelation {
+    /** Grows with each release in which the binder gives a query another plan. */
+    public static final int BINDING_REVISION = 2;
+
     public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofMinutes(10);
 
+    /** Creates a view that this release has bound. */
+    public CatalogView(
+            int id,
+            String name,
+            List<Column> columns,
+            boolean materialized,
+            LogicalPlan plan,
+            List<SortKey> ordering,
+            String queryText,
+            List<Integer> dependencyIds,
+            Duration historyRetention) {
+        this(
+                id,
+                name,
+                columns,
+                materialized,
+                plan,
+                ordering,
+                queryText,
+                dependencyIds,
+                historyRetention,
+                BINDING_REVISION);
+    }
+
+    /** Returns this view with the columns and the plan of {@code bound}, as bound by this release. */
+    public CatalogView withBinding(CatalogView bound) {
+        return new CatalogView(
+                id,
+                name,
+                bound.columns,
+                materialized,
+                bound.plan,
+                bound.ordering,
+                queryText,
+                dependencyIds,
+                historyRetention);
+    }
+
     public CatalogView withHistoryRetention(Duration retention) {
-        return new CatalogView(id, name, columns, materialized, plan, ordering, queryText, dependencyIds, retention);
+        return new CatalogView(
+                id, name, columns, materialized, plan, ordering, queryText, dependencyIds, retention, bindingRevision);
     }
 
     void writeTo(ByteWriter writer) {
@@ -44,7 +88,8 @@ public record CatalogView(
         writer.writeList(ordering, SortKey::writeTo)
                 .writeString(queryText)
                 .writeIntList(dependencyIds)
-                .writeVarint(historyRetention.toMillis());
+                .writeVarint(historyRetention.toMillis())
+                .writeVarint(bindingRevision);
     }
 
     static CatalogView readFrom(ByteReader reader, int formatVersion) {
@@ -57,6 +102,7 @@ public record CatalogView(
                 reader.readList(SortKey::readFrom),
                 reader.readString(),
                 reader.readIntList(),
-                Duration.ofMillis(reader.readVarint()));
+                Duration.ofMillis(reader.readVarint()),
+                formatVersion >= 3 ? reader.readVarintAsInt() : 1);
     }
 }

@@ -15,6 +15,7 @@ import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
@@ -99,6 +100,12 @@ final class SchemaBinder {
                 yield createChange(
                         "ALTER " + alter.change().kind().getKeywords(), ConnectorBinder.alterConnector(catalog, alter));
             }
+            case StatementSyntax.RefreshView(String name) ->
+                createChange(
+                        StatementSyntax.RefreshView.COMMAND_TAG,
+                        catalog.buildNextVersion()
+                                .resetCreationVersion(getRelation(catalog, ObjectKind.MATERIALIZED_VIEW, name)
+                                        .id()));
             case DropObjects drop -> new DropBinder(catalog, access, drop).bind();
             case CreateConnector create -> createConnector(create);
         };

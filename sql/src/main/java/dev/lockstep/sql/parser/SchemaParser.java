@@ -59,6 +59,16 @@ final class SchemaParser {
         return new DropObjects(kind, names, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
     }
 
+    StatementSyntax parseRefresh() {
+        tokens.expect("materialized");
+        tokens.expect("view");
+        tokens.accept("concurrently");
+        String name = tokens.expectRelationName();
+        tokens.refuse("WITH NO DATA", "with", "no", "data");
+        tokens.accept("with", "data");
+        return new StatementSyntax.RefreshView(name);
+    }
+
     StatementSyntax parseAlter() {
         ObjectKind kind = parseObjectKind("ALTER");
         String name = tokens.expectRelationName();

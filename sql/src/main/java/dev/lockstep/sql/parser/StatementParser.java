@@ -55,7 +55,7 @@ final class StatementParser {
             case "explain" -> parseExplain();
             case "analyze", "vacuum" ->
                 skipStatement(Ascii.toUpperCase(keyword), "the engine needs no maintenance or statistics");
-            case "refresh" -> skipStatement("REFRESH MATERIALIZED VIEW", "a materialized view is always up to date");
+            case "refresh" -> new SchemaParser(tokens, queries).parseRefresh();
             default -> parseSessionCommand(keyword, first);
         };
     }

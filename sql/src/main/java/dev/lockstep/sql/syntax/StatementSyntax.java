@@ -109,6 +109,11 @@ public sealed interface StatementSyntax {
     record AlterOptions(ObjectKind kind, String name, Map<String, String> options, List<String> resetNames)
             implements SchemaChange {}
 
+    /** REFRESH MATERIALIZED VIEW. */
+    record RefreshView(String name) implements SchemaChange {
+        public static final String COMMAND_TAG = "REFRESH MATERIALIZED VIEW";
+    }
+
     /** ALTER SOURCE or ALTER SINK. */
     record AlterConnector(AlterOptions change, CatalogConnector.Request request) implements SchemaChange {}
 

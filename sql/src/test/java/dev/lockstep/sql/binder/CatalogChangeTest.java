@@ -147,7 +147,7 @@ class CatalogChangeTest {
     @Test
     void acceptsIndexesAndMaintenanceWithoutChange() {
         Catalog before = catalog.getCatalog();
-        catalog.execute("CREATE INDEX ON events (at DESC); ANALYZE events; REFRESH MATERIALIZED VIEW summary");
+        catalog.execute("CREATE INDEX ON events (at DESC); ANALYZE events");
         assertThat(catalog.getCatalog()).isSameAs(before);
     }
 

@@ -26,10 +26,7 @@ public final class CheckpointLoader {
      * @param histories those of the former groups whose history this group serves; each goes to exactly one group
      */
     public record RestoredState(
-            List<CheckpointManifest> shardManifests,
-            List<HistoryManifest> histories,
-            Catalog catalog,
-            long catalogChangeTimestamp) {}
+            List<CheckpointManifest> shardManifests, List<HistoryManifest> histories, Catalog catalog) {}
 
     private final BlobAccess blobs;
     private final Checkpoint checkpoint;
@@ -97,10 +94,7 @@ public final class CheckpointLoader {
         List<HistoryManifest> histories = Maps.filterKeys(manifestsByGroup, this::inheritsHistory).values().stream()
                 .map(GroupManifest::history)
                 .toList();
-        long catalogChangeTimestamp = manifestsByGroup.values().stream()
-                .mapToLong(GroupManifest::catalogChangeTimestamp)
-                .max()
-                .orElse(0);
-        receiver.accept(new RestoredState(shardManifests, histories, catalog, catalogChangeTimestamp));
+
+        receiver.accept(new RestoredState(shardManifests, histories, catalog));
     }
 }

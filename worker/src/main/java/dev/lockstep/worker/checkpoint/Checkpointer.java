@@ -55,7 +55,7 @@ public final class Checkpointer implements AutoCloseable {
         final BlobAccess access = blobs.createSibling();
         final long timestamp;
         final long attemptBaseTimestamp = baseTimestamp;
-        final long catalogChangeTimestamp;
+        final long loggedFailureId;
         final OutputChecksum checksum;
         final long startMillis = environment.getClock().getMonotonicMillis();
         final List<ShardUpload> uploads = new ArrayList<>();
@@ -64,10 +64,10 @@ public final class Checkpointer implements AutoCloseable {
         @Nullable
         HistoryManifest history;
 
-        Attempt(long timestamp, OutputChecksum checksum, long catalogChangeTimestamp) {
+        Attempt(long timestamp, OutputChecksum checksum, long loggedFailureId) {
             this.checksum = checksum;
             this.timestamp = timestamp;
-            this.catalogChangeTimestamp = catalogChangeTimestamp;
+            this.loggedFailureId = loggedFailureId;
         }
 
         void start(long attemptBytesPerSecond) {
@@ -102,8 +102,7 @@ public final class Checkpointer implements AutoCloseable {
             List<byte[]> encoded = shardManifests.values().stream()
                     .map(CheckpointManifest::encode)
                     .toList();
-            GroupManifest manifest =
-                    new GroupManifest(GroupManifest.FORMAT_VERSION, encoded, history, catalogChangeTimestamp);
+            GroupManifest manifest = new GroupManifest(GroupManifest.FORMAT_VERSION, encoded, history, 0);
             access.writeUntilDone(GroupManifest.CODEC.encode(manifest), BlobKind.CHECKPOINT, blob -> {
                 referenced.add(blob);
                 reportCheckpoint(new CheckpointReport(
@@ -113,7 +112,8 @@ public final class Checkpointer implements AutoCloseable {
                         attemptBaseTimestamp,
                         blob,
                         referenced,
-                        checksum));
+                        checksum,
+                        loggedFailureId));
             });
         }
 
@@ -195,8 +195,7 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     /** Handles a checkpoint timestamp, directly after its step. Any unfinished attempt is abandoned. */
-    public void handleCheckpoint(
-            long timestamp, OutputChecksum checksum, boolean isWriter, long catalogChangeTimestamp) {
+    public void handleCheckpoint(long timestamp, OutputChecksum checksum, boolean isWriter, long loggedFailureId) {
         if (attempt != null) {
             attempt.uploads.forEach(ShardUpload::cancel);
             close();
@@ -205,7 +204,7 @@ public final class Checkpointer implements AutoCloseable {
         blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
         if (isWriter) {
-            attempt = new Attempt(timestamp, checksum, catalogChangeTimestamp);
+            attempt = new Attempt(timestamp, checksum, loggedFailureId);
             attempt.start(upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1));
         } else {
             source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));

@@ -21,10 +21,9 @@ import java.util.stream.IntStream;
  * One group's share of a checkpoint, stored as a blob, which the blob store checksums.
  *
  * @param shardManifests an encoded {@link CheckpointManifest} for each shard, whose part locators are blob ids
- * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
+ * @param reserved 0; release 0.1.0 stored the timestamp of the last catalog change
  */
-public record GroupManifest(
-        int formatVersion, List<byte[]> shardManifests, HistoryManifest history, long catalogChangeTimestamp) {
+public record GroupManifest(int formatVersion, List<byte[]> shardManifests, HistoryManifest history, long reserved) {
     static final int FORMAT_VERSION = 1;
     static final StoredCodec<GroupManifest> CODEC = StoredCodec.of(GroupManifest.class);
     static final RecordCodec<BlobId> LOCATOR_CODEC = RecordCodec.of(BlobId.class);

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds back the output of a new generation until its history has reproduced both the {@link OutputSeal} and the last
+ * Holds back the output of a new generation, or of a replica that has restored, until the history has reproduced both the {@link OutputSeal} and the last
  * timestamp that this gateway published. After a mismatch it holds it until the cluster has discarded the old output.
  */
 final class ReplayVerifier {
@@ -38,6 +38,7 @@ final class ReplayVerifier {
     private final Queue<CompletedTimestamp> held = EvictingQueue.create(MAX_HELD_COUNT);
     private State state = State.UNVERIFIED;
     private long generation;
+    private long restoreVersion;
     private OutputSeal sealed = OutputSeal.NONE;
     private OutputSeal published = OutputSeal.NONE;
 
@@ -73,6 +74,9 @@ final class ReplayVerifier {
 
     /** Accepts the serving generation's next output. Output that precedes an unverified seal is skipped. */
     void acceptOutput(CompletedTimestamp output) {
+        if (state == State.VERIFIED && output.restoreVersion() > restoreVersion) {
+            state = State.UNVERIFIED;
+        }
         if (state == State.VERIFIED) {
             publishOutput(output);
         } else if (state == State.CONTRADICTED) {
@@ -80,6 +84,7 @@ final class ReplayVerifier {
         } else if (output.timestamp() >= sealed.timestamp()) {
             held.add(output);
             if (state == State.UNVERIFIED) {
+                restoreVersion = output.restoreVersion();
                 verifyGeneration();
             }
         }
@@ -90,7 +95,7 @@ final class ReplayVerifier {
         long verifiedGeneration = generation;
         long discardedTimestamp = sealed.discardedTimestamp();
         List<CompletableFuture<Boolean>> mismatches = Stream.of(sealed, published)
-                .filter(seal -> seal.checksum().isKnown() && seal.generation() != generation)
+                .filter(seal -> seal.checksum().isKnown())
                 .map(seal -> historyReader.apply(seal.timestamp()).thenApply(seal.checksum()::contradicts))
                 .toList();
         Consumer<State> transition = next -> {

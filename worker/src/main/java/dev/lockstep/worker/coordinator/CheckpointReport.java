@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param baseTimestamp the complete checkpoint whose blobs it shares
  * @param blobs everything that a restore needs, {@code manifest} included
+ * @param loggedFailureId the id of the newest view failure that the checkpoint holds
  */
 public record CheckpointReport(
         long generation,
@@ -17,4 +18,5 @@ public record CheckpointReport(
         long baseTimestamp,
         BlobId manifest,
         List<BlobId> blobs,
-        OutputChecksum checksum) {}
+        OutputChecksum checksum,
+        long loggedFailureId) {}

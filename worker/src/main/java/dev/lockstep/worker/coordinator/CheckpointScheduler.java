@@ -23,7 +23,7 @@ final class CheckpointScheduler {
     private static final long FLAG_DELAY_MILLIS = 500;
 
     /** A checkpoint, the blobs that it needs, and whether the replicas that keep up have its output checksums. */
-    record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs, boolean isAgreed) {}
+    record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs, long loggedFailureId, boolean isAgreed) {}
 
     private final Clock clock;
     private final WorkerHealth health;
@@ -74,6 +74,7 @@ final class CheckpointScheduler {
         return new CompleteCheckpoint(
                 new Checkpoint(reports.getFirst().timestamp(), serving.generation(), manifests),
                 reports.stream().flatMap(report -> report.blobs().stream()).toList(),
+                reports.getFirst().loggedFailureId(),
                 reports.stream()
                         .noneMatch(report -> getVoters(serving, report)
                                 .anyMatch(replica ->

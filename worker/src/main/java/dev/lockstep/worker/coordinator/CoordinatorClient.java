@@ -2,6 +2,7 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.control.FailureProposal;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -42,6 +43,8 @@ public final class CoordinatorClient {
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<Long, Empty> DISCARD_OUTPUT = RpcType.of(380, Lane.LIVE, Long.class, Empty.class);
+    static final RpcType<FailureArbiter.Request, FailureArbiter.Verdict> PROPOSE_FAILURE =
+            RpcType.of(382, Lane.LIVE, FailureArbiter.Request.class, FailureArbiter.Verdict.class);
     static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
     static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);
     static final RpcType<Long, Checkpoint> FIND_REPLAY_BASE = RpcType.of(356, Lane.LIVE, Long.class, Checkpoint.class);
@@ -86,6 +89,14 @@ public final class CoordinatorClient {
 
     public CompletableFuture<Empty> reportCheckpoint(CheckpointReport report) {
         return callLeader(REPORT_CHECKPOINT, report);
+    }
+
+    public CompletableFuture<FailureArbiter.Verdict> proposeFailure(long generation, FailureProposal proposal) {
+        return callLeader(PROPOSE_FAILURE, new FailureArbiter.Request(generation, proposal));
+    }
+
+    public void proposeControl(ControlProposal proposal) {
+        messenger.multicast(sequencers.getSequencers(), ControlProposal.TYPE, proposal);
     }
 
     /** Reports that two replicas of {@code generation} disagree; the workers then replay from the checkpoint. */

@@ -5,12 +5,10 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.WorkerStatus;
-import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +18,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A pending layout restores the last checkpoint by hash range and replays the log beside the serving layout. Once it
  * has caught up, the two are swapped. No checkpoint is committed
- * meanwhile, so every replica of the new layout starts from the same one. The timestamp at which a backfill ends depends
- * on the layout, so a catalog change aborts the attempt: the serving workers wait at such a change.
+ * meanwhile, so every replica of the new layout starts from the same one. Both layouts obey the same
+ * control records, and the pending one must reproduce the sealed output checksum.
  */
 final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
@@ -34,17 +32,16 @@ final class Rescaler {
     private final Clock clock;
     private final WorkerHealth health;
     private final int replicaCount;
-    private final LongSupplier catalogTimestampSource;
+
     private long verifiedGeneration;
     private long observedGeneration;
     private long observedSinceMillis;
     private long abortedCheckpointTimestamp = -1;
 
-    Rescaler(Clock clock, WorkerHealth health, int replicaCount, LongSupplier catalogTimestampSource) {
+    Rescaler(Clock clock, WorkerHealth health, int replicaCount) {
         this.clock = clock;
         this.health = health;
         this.replicaCount = replicaCount;
-        this.catalogTimestampSource = catalogTimestampSource;
     }
 
     /** Returns {@code topology} with the next step of a rescaling, if one is due. */
@@ -109,17 +106,11 @@ final class Rescaler {
     }
 
     /**
-     * A layout may not replay a catalog change or a backfill. A stale replica has priority over a rescaling, which would
+     *  A stale replica has priority over a rescaling, which would
      * keep it waiting for a checkpoint.
      */
     private boolean needsNewerCheckpoint(Topology topology, Layout serving) {
-        Checkpoint checkpoint = topology.checkpoint();
-        long changeTimestamp = topology.getLayouts().stream()
-                .flatMap(health::getReplicas)
-                .mapToLong(ReplicaStatus::catalogChangeTimestamp)
-                .reduce(catalogTimestampSource.getAsLong(), Math::max);
-        return (changeTimestamp > 0 && changeTimestamp >= checkpoint.timestamp())
-                || health.hasStaleReplica(serving, checkpoint);
+        return health.hasStaleReplica(serving, topology.checkpoint());
     }
 
     private boolean isRunning(Layout serving) {

@@ -4,14 +4,17 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.status.ViewStatus;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,9 @@ final class StatusBuilder {
                 pending == null ? null : pending.getGroupCount(),
                 topology.checkpoint().timestamp(),
                 findFrontierHolder(),
-                addresses.stream().map(this::describeWorker).toList());
+                addresses.stream().map(this::describeWorker).toList(),
+                topology.getLayouts().stream().flatMap(health::getReplicas).anyMatch(ReplicaStatus::hasOtherSemantics),
+                describeViews());
     }
 
     private WorkerClusterStatus.Worker describeWorker(Address address) {
@@ -86,5 +91,20 @@ final class StatusBuilder {
     private long getActiveMicros(Address worker) {
         ReplicaStatus replica = health.findReplica(serving, worker);
         return replica == null || !health.isKeepingUp(serving, worker) ? Long.MAX_VALUE : replica.activeMicros();
+    }
+
+    private List<ViewStatus> describeViews() {
+        Map<String, ViewStatus> viewsByName = new TreeMap<>();
+        for (List<Address> group : serving.groups()) {
+            group.stream()
+                    .map(worker -> health.findReplica(serving, worker))
+                    .filter(Objects::nonNull)
+                    .max(Comparator.comparingLong(ReplicaStatus::completedTimestamp))
+                    .ifPresent(replica -> replica.views()
+                            .forEach(view -> viewsByName.merge(view.name(), view, ViewStatus::addStatus)));
+        }
+        return viewsByName.values().stream()
+                .sorted(Comparator.comparingLong(view -> -view.usage().cpuNanos()))
+                .toList();
     }
 }

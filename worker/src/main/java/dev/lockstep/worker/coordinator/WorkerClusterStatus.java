@@ -1,6 +1,7 @@
 package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.ViewStatus;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param pendingGroupCount the number of groups to which the cluster is changing, if it is
  * @param frontierHolder the worker that the others wait for: one of a group that has no replica keeping up, or else the
  *     faster replica of the group that takes longest over a timestamp
+ * @param isUpgrading whether a worker's semantics version is not, or not yet, known to be that of the log
+ * @param views the suspended and the most expensive views, summed over the groups that report them
  */
 public record WorkerClusterStatus(
         int groupCount,
         @Nullable Integer pendingGroupCount,
         long checkpointTimestamp,
         @Nullable Address frontierHolder,
-        List<Worker> workers) {
+        List<Worker> workers,
+        boolean isUpgrading,
+        List<ViewStatus> views) {
     /** One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout. */
     public record Worker(
             Address address,

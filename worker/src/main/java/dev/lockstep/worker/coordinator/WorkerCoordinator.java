@@ -3,6 +3,8 @@ package dev.lockstep.worker.coordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.dataflow.control.ControlRecord;
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerNode;
@@ -22,13 +24,11 @@ import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.GroupTree;
 import dev.lockstep.worker.topology.Layout;
-import dev.lockstep.worker.topology.OperatorFailure;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,8 @@ import org.slf4j.LoggerFactory;
  * Places the workers and commits their checkpoints. One runs in each sequencer process and acts while that leads.
  *
  * <p>Its only durable state is the {@link Topology} and the replay bases, changed by compare-and-set, so a deposed leader changes nothing.
- * No decision affects results, which are a function of the log; a wrong suspicion costs only time.
+ * Results are a function of the log, into which it puts the control records that the workers propose; a wrong suspicion
+ * costs only time.
  */
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
@@ -69,12 +70,14 @@ public final class WorkerCoordinator {
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
     private final Rescaler rescaler;
+    private final FailureArbiter arbiter;
     private final CheckpointRetention retention = new CheckpointRetention();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
     private Topology topology = Topology.INITIAL;
     private List<Checkpoint> replayBases = List.of(Checkpoint.INITIAL);
     private OutputSeal reportedSeal = OutputSeal.NONE;
+    private long proposalTimestamp;
     private boolean isCommitting;
 
     /** Starts the coordinator on the event loop of {@code sequencer}. */
@@ -85,14 +88,17 @@ public final class WorkerCoordinator {
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
-        this.rescaler = new Rescaler(
-                environment.getClock(), health, configuration.replicaCount(), sequencer::getCatalogTimestamp);
+        this.rescaler = new Rescaler(environment.getClock(), health, configuration.replicaCount());
+        this.arbiter = new FailureArbiter(health);
+        sequencer.setInitialControl(ControlCodec.encode(ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
         registerHandlers();
         environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);
     }
 
     private void registerHandlers() {
         messenger.register(Heartbeats.TYPE, this::handleHeartbeats);
+        messenger.register(ControlProposal.TYPE, (_, proposal) -> appendControl(proposal));
+        messenger.register(CoordinatorClient.PROPOSE_FAILURE, this::handleFailureProposal);
         registerQuery(CoordinatorClient.GET_TOPOLOGY, request -> {
             if (request.published().timestamp() > reportedSeal.timestamp()) {
                 reportedSeal = request.published();
@@ -151,6 +157,39 @@ public final class WorkerCoordinator {
         }
     }
 
+    /** Of the replicas' proposals after one timestamp, the first counts. The semantics change once all workers have them. */
+    private void appendControl(ControlProposal proposal) {
+        if (!loadTopologyIfLeader()
+                || !topology.isServing(proposal.generation())
+                || proposal.timestamp() <= proposalTimestamp) {
+            return;
+        }
+        proposalTimestamp = proposal.timestamp();
+        ControlRecord control = proposal.control();
+        boolean isAgreed = proposal.loggedSemantics().equals(SemanticsVersion.UNLOGGED)
+                || health.getReplicas(requireNonNull(topology.serving()))
+                        .allMatch(replica -> replica.semantics().equals(control.semantics()));
+        sequencer.appendControl(ControlCodec.encode(isAgreed ? control : control.withSemantics(null)));
+    }
+
+    private CompletableFuture<FailureArbiter.Verdict> handleFailureProposal(
+            Address worker, FailureArbiter.Request request) {
+        if (!loadTopologyIfLeader()) {
+            return new CompletableFuture<>();
+        }
+        CompletableFuture<FailureArbiter.Verdict> verdict = arbiter.addProposal(worker, request);
+        decideFailures();
+        return verdict;
+    }
+
+    /** All views wait for this, so it runs at once after each proposal and commit. */
+    private void decideFailures() {
+        Topology next = isCommitting ? topology : arbiter.decideProposals(topology);
+        if (!next.equals(topology)) {
+            commitTopology(next, this::decideFailures);
+        }
+    }
+
     private boolean loadTopologyIfLeader() {
         if (!sequencer.isLeader()) {
             return false;
@@ -169,10 +208,12 @@ public final class WorkerCoordinator {
     private void updateTopology() {
         if (!loadTopologyIfLeader()) {
             commands.clear();
+            arbiter.clearProposals();
             return;
         }
         health.refresh(topology);
         sequencer.setLeavingSlack(health.hasRecoveringReplica(topology));
+        decideFailures();
         if (isCommitting) {
             return;
         }
@@ -215,13 +256,7 @@ public final class WorkerCoordinator {
 
     private Topology maintainLayouts(Layout serving) {
         if (GroupRepair.hasLostGroup(serving, health, topology.checkpoint())) {
-            List<OperatorFailure> failures = health.getReplicas(serving)
-                    .map(ReplicaStatus::operatorFailure)
-                    .filter(Objects::nonNull)
-                    .toList();
-            return rollBack(
-                    topology.withOperatorFailures(failures),
-                    "a replica group has stopped, with operatorFailures=" + failures);
+            return rollBack(topology, "a replica group has stopped");
         }
         Layout repaired = GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount());
         if (!repaired.equals(serving)) {
@@ -306,7 +341,7 @@ public final class WorkerCoordinator {
                 .filter(replica -> replica.phase() != Phase.STALE)
                 .mapToLong(ReplicaStatus::completedTimestamp)
                 .reduce(bases.getFirst().timestamp(), Math::min);
-        Topology next = topology.withCheckpoint(complete.checkpoint());
+        Topology next = topology.withCheckpoint(complete.checkpoint(), complete.loggedFailureId());
         commitState(
                 next,
                 bases,

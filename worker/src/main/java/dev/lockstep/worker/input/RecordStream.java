@@ -3,6 +3,7 @@ package dev.lockstep.worker.input;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
@@ -11,7 +12,9 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.topology.GroupTree;
 import dev.lockstep.worker.topology.Layout;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ public final class RecordStream implements AutoCloseable {
     private final long generation;
     private final int groupIndex;
     private final Runnable listener;
+    private Consumer<StoredCatalog> catalogListener = _ -> {};
     private final Cancellable subscription;
     private final TreeMap<Long, TimestampRecord> recordsByPrevious = new TreeMap<>();
     private List<Address> children;
@@ -63,6 +67,11 @@ public final class RecordStream implements AutoCloseable {
         this.latestTimestamp = startTimestamp;
         this.nextFetchMillis = getNowMillis();
         this.subscription = GroupTree.isRoot(groupIndex) ? sequencers.followRecords(this::handleRecord) : () -> {};
+    }
+
+    /** Passes each catalog change to {@code receiver} as it arrives, which may be long before its delivery. */
+    public void setCatalogListener(Consumer<StoredCatalog> receiver) {
+        catalogListener = receiver;
     }
 
     public void updateLayout(Layout layout) {
@@ -118,6 +127,7 @@ public final class RecordStream implements AutoCloseable {
         latestTimestamp = Math.max(latestTimestamp, record.timestamp());
         if (record.timestamp() > deliveredTimestamp) {
             recordsByPrevious.put(record.previousTimestamp(), record);
+            Optional.ofNullable(record.catalog()).ifPresent(catalogListener);
         }
         if (recordsByPrevious.size() > MAX_BUFFERED_COUNT) {
             recordsByPrevious.pollLastEntry();

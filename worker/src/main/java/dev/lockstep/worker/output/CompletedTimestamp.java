@@ -19,6 +19,7 @@ import java.util.List;
  *     has named from this version on; 0 in history
  * @param deltas the selected rows, in any number of entries for each view
  * @param errors the errors of all views, selected or not
+ * @param restoreVersion the newest topology version at which one of the replicas began its restore; 0 in history
  */
 public record CompletedTimestamp(
         long timestamp,
@@ -28,7 +29,31 @@ public record CompletedTimestamp(
         OutputChecksum checksum,
         long selectionVersion,
         List<ViewDelta> deltas,
-        List<ViewError> errors) {
+        List<ViewError> errors,
+        long restoreVersion) {
+
+    /** Creates an entry of the history. */
+    public CompletedTimestamp(
+            long timestamp,
+            long previousTimestamp,
+            long activeCatalogVersion,
+            double backfillProgress,
+            OutputChecksum checksum,
+            long selectionVersion,
+            List<ViewDelta> deltas,
+            List<ViewError> errors) {
+        this(
+                timestamp,
+                previousTimestamp,
+                activeCatalogVersion,
+                backfillProgress,
+                checksum,
+                selectionVersion,
+                deltas,
+                errors,
+                0);
+    }
+
     /** Merges the outputs of disjoint sets of shards at one timestamp. */
     public static CompletedTimestamp merge(List<CompletedTimestamp> parts) {
         CompletedTimestamp first = parts.getFirst();
@@ -62,11 +87,15 @@ public record CompletedTimestamp(
                         .orElseThrow(),
                 selectionVersion,
                 deltas,
-                ViewError.combine(errors));
+                ViewError.combine(errors),
+                parts.stream()
+                        .mapToLong(CompletedTimestamp::restoreVersion)
+                        .max()
+                        .orElseThrow());
     }
 
     /** Returns the deltas of all views on local shards, which satisfy any selection. */
-    public static CompletedTimestamp fromShards(long previousTimestamp, List<StepOutput> outputs) {
+    public static CompletedTimestamp fromShards(long previousTimestamp, long restoreVersion, List<StepOutput> outputs) {
         StepOutput first = outputs.getFirst();
         return new CompletedTimestamp(
                 first.timestamp(),
@@ -81,7 +110,8 @@ public record CompletedTimestamp(
                 outputs.stream().flatMap(output -> output.deltas().stream()).toList(),
                 ViewError.combine(outputs.stream()
                         .flatMap(output -> output.errors().stream())
-                        .toList()));
+                        .toList()),
+                restoreVersion);
     }
 
     public CompletedTimestamp withDeltas(long newSelectionVersion, List<ViewDelta> newDeltas) {
@@ -93,7 +123,8 @@ public record CompletedTimestamp(
                 checksum,
                 newSelectionVersion,
                 newDeltas,
-                errors);
+                errors,
+                restoreVersion);
     }
 
     /** Returns the approximate size, which is positive even without deltas. */

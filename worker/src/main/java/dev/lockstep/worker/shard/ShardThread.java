@@ -2,14 +2,17 @@ package dev.lockstep.worker.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.dataflow.ShardControl;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.dataflow.StepInput;
-import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.control.ControlRecord;
+import dev.lockstep.dataflow.control.FailureProposal;
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.StepOutput;
-import dev.lockstep.dataflow.runtime.HeapGuard;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.PartQueue;
@@ -26,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The thread that owns one {@link Shard}. Call it on the event loop, where its callbacks also run, except for the
@@ -34,17 +39,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Steps have priority. Reads run between steps: without limit while no step waits, and otherwise for a fraction of the
  * last step's duration, so that they never starve. Checkpoint slices also use the waits between the stages of a step.
  *
- * <p>After a restore, deferred parts load between the stages. A stage that needs them is blocked until they have.
+ * <p>After a restore, deferred parts load between the stages. A stage that needs them is blocked until they have. The
+ * result of a stage is likewise blocked while a failure that the shard has proposed is undecided.
  */
 public final class ShardThread {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardThread.class);
     private static final int READ_SHARE_DIVISOR = 5;
     private static final long MIN_READ_NANOS = 500_000;
 
     private final Environment environment;
     private final Executor executor;
     private final ShardConfiguration configuration;
-    private final HeapGuard heapGuard;
-    private final BiConsumer<String, String> exhaustionListener;
+    private final ReplicaSupervisor supervisor;
     private volatile boolean isStepWaiting;
     private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
@@ -67,18 +73,21 @@ public final class ShardThread {
     /** What a shard hands back after a stage: payloads by destination shard, and the output once the step has ended. */
     public record StageResult(byte[][] outbox, @Nullable FinishedStep finishedStep) {}
 
-    /** A step's output, and the catalog that is active after it. */
-    public record FinishedStep(StepOutput output, Catalog catalog, boolean isBackfilling) {}
+    /** A step's output, what is active and logged after it, and the control record that the shard proposes. */
+    public record FinishedStep(
+            StepOutput output,
+            Catalog catalog,
+            boolean isBackfilling,
+            SemanticsVersion semantics,
+            long loggedFailureId,
+            ControlRecord proposal) {}
 
-    /** {@code exhaustionListener} gets the state name of the operator for which {@code heapGuard} has stopped this thread, and the reason. */
     public ShardThread(
             Environment environment,
             Executor executor,
             ShardConfiguration configuration,
-            HeapGuard heapGuard,
-            BiConsumer<String, String> exhaustionListener) {
-        this.heapGuard = heapGuard;
-        this.exhaustionListener = exhaustionListener;
+            ReplicaSupervisor supervisor) {
+        this.supervisor = supervisor;
         this.environment = environment;
         this.executor = executor;
         this.configuration = configuration;
@@ -115,7 +124,7 @@ public final class ShardThread {
                 () -> {
                     shard = restorer == null ? new Shard(configuration) : restorer.finish();
                     deferredParts = restorer == null ? deferredParts : restorer.getDeferredParts();
-                    shard.setHeapGuard(heapGuard);
+                    shard.getControl().setSupervisor(supervisor);
                     restorer = null;
                     return Map.entry(shard.getActiveCatalog(), deferredParts.getParts());
                 },
@@ -140,7 +149,7 @@ public final class ShardThread {
                     isInStep = true;
                     stepStartNanos = environment.getClock().getNanos();
                     getShard().beginStep(stepInput);
-                    return new StageResult(getShard().runStage(0, List.of()), null);
+                    return getShard().runStage(0, List.of());
                 },
                 receiver);
     }
@@ -152,10 +161,14 @@ public final class ShardThread {
                     if (getShard().needsDeferredParts(stage, inbox)) {
                         return null;
                     }
-                    byte[][] outbox = getShard().runStage(stage, inbox);
-                    return new StageResult(outbox, getShard().hasNextStage() ? null : finishStep());
+                    return getShard().runStage(stage, inbox);
                 },
                 receiver);
+    }
+
+    /** Lets a stage that waits for a decision check again. */
+    public void resumeStage() {
+        executor.execute(this::retryBlockedStage);
     }
 
     /** Runs {@code task} before any step that is begun later. No step may be in progress. */
@@ -206,7 +219,7 @@ public final class ShardThread {
 
     /** Frees the state from the calling thread, which is safe only if the shard's thread has stopped. */
     public void freeState() {
-        heapGuard.reset();
+
         urgentReads.clear();
         otherReads.clear();
         if (restorer != null) {
@@ -224,12 +237,22 @@ public final class ShardThread {
         long nowNanos = environment.getClock().getNanos();
         readDeadlineNanos = nowNanos + Math.max(MIN_READ_NANOS, (nowNanos - stepStartNanos) / READ_SHARE_DIVISOR);
         isInStep = false;
+        ShardControl control = getShard().getControl();
         return new FinishedStep(
-                output, getShard().getActiveCatalog(), getShard().isBackfilling());
+                output,
+                getShard().getActiveCatalog(),
+                getShard().isBackfilling(),
+                control.getSemantics(),
+                control.getLoggedFailureId(),
+                control.proposeControl());
     }
 
     private void loadDeferredPart(byte[] bytes) {
         deferredParts.acceptPart(bytes);
+        retryBlockedStage();
+    }
+
+    private void retryBlockedStage() {
         Runnable retry = blockedStage;
         blockedStage = null;
         if (retry != null) {
@@ -238,38 +261,43 @@ public final class ShardThread {
     }
 
     /** {@code attempt} returns null if it is blocked, and is then repeated after each deferred part. */
-    private void submitStage(Supplier<@Nullable StageResult> attempt, Consumer<StageResult> receiver) {
+    private void submitStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
         isStageWaiting = true;
         executor.execute(() -> attemptStage(attempt, receiver));
     }
 
-    private void attemptStage(Supplier<@Nullable StageResult> attempt, Consumer<StageResult> receiver) {
+    private void attemptStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
         if (isClosed) {
             return;
         }
         isStageWaiting = false;
         try {
-            StageResult result = attempt.get();
-            if (result == null) {
+            byte[][] outbox = attempt.get();
+            boolean isLast = !getShard().hasNextStage();
+            if (outbox == null) {
                 blockedStage = () -> attemptStage(attempt, receiver);
+            } else if (!getShard().getControl().completeStage(outbox, isLast)) {
+                blockedStage = () -> attemptStage(() -> outbox, receiver);
             } else {
-                receiver.accept(result);
+                receiver.accept(new StageResult(outbox, isLast ? finishStep() : null));
                 runDeferredOperators();
             }
-        } catch (HeapGuard.HeapExhaustedException exhaustion) {
-            abandonStep(exhaustion);
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError cause) {
+            FailureProposal proposal = getShard().getControl().describeCrash(cause);
+            if (proposal == null || LockstepException.from(cause).getCode() == ErrorCode.DATA_CORRUPTED) {
+                throw cause;
+            }
+            abandonStep(proposal, cause);
         }
         runQueuedReads();
     }
 
-    /** Frees the heap at once, because the other shards may be about to run out of it. */
-    private void abandonStep(HeapGuard.HeapExhaustedException exhaustion) {
-        String stateName = exhaustion.getOperator().getContext().getStateName();
-        String reason = "%s, for viewIds=%s"
-                .formatted(exhaustion.getMessage(), ViewErrors.findDependentViews(exhaustion.getOperator()));
+    /** An unexpected exception may have left shared state inconsistent, so the timestamp must be replayed without the operator. */
+    private void abandonStep(FailureProposal proposal, Throwable cause) {
         isClosed = true;
         freeState();
-        environment.getScheduler().execute(() -> exhaustionListener.accept(stateName, reason));
+        LOGGER.error("An operator of viewIds={} has crashed", proposal.failure().viewIds(), cause);
+        supervisor.reportCrash(proposal);
     }
 
     /** Overlaps the work for which no other shard waits with the exchange. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.dataflow.InputSegment;
 import dev.lockstep.dataflow.StepInput;
+import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.sequencer.StoredCatalog;
@@ -23,7 +24,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -166,7 +166,7 @@ public final class StepDriver {
         return activeMicros.getAverage();
     }
 
-    public void startStep(Input input, Set<String> failedOperators) {
+    public void startStep(Input input, ControlRecord control) {
         checkState(step == null, "a step is in progress");
         Step started = new Step(input.record());
         step = started;
@@ -180,13 +180,13 @@ public final class StepDriver {
             int threadIndex = index;
             threads.get(index)
                     .beginStep(
-                            () -> decodeInput(input, started.catalog, firstShard + threadIndex, failedOperators),
+                            () -> decodeInput(input, started.catalog, firstShard + threadIndex, control),
                             result -> started.handleResult(threadIndex, result));
         }
     }
 
     private static StepInput decodeInput(
-            Input input, @Nullable Catalog catalog, int shardIndex, Set<String> failedOperators) {
+            Input input, @Nullable Catalog catalog, int shardIndex, ControlRecord control) {
         List<InputSegment> segments = input.segments().stream()
                 .filter(segment -> segment.shardIndex() == shardIndex)
                 .sorted(Comparator.comparingInt(FetchedSegment::order))
@@ -196,6 +196,6 @@ public final class StepDriver {
                         segment.skipCount()))
                 .toList();
 
-        return new StepInput(input.record().timestamp(), segments, catalog, failedOperators);
+        return new StepInput(input.record().timestamp(), segments, catalog, control);
     }
 }

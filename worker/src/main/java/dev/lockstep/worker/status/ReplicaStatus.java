@@ -1,9 +1,9 @@
 package dev.lockstep.worker.status;
 
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
-import dev.lockstep.worker.topology.OperatorFailure;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of one worker in one generation.
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param readableWindowMillis how far back its undo logs reach; older reads are reconstructed, which is slower
  * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
- * @param catalogChangeTimestamp the last timestamp at which the catalog changed or a backfill ran
- * @param operatorFailure the operator that exhausted the heap, if that is why the replica is stale
+ * @param hasOtherSemantics whether {@code semantics}, the worker's version, differs from the log's
+ * @param views the suspended views, and those that have recently taken the most time
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
  */
 public record ReplicaStatus(
@@ -25,8 +25,9 @@ public record ReplicaStatus(
         long activeMicros,
         long checkpointTimestamp,
         boolean isWritingCheckpoint,
-        long catalogChangeTimestamp,
-        @Nullable OperatorFailure operatorFailure,
+        SemanticsVersion semantics,
+        boolean hasOtherSemantics,
+        List<ViewStatus> views,
         Map<Long, OutputChecksum> checksums) {
 
     public OutputChecksum getChecksum(long timestamp) {
@@ -39,7 +40,7 @@ public record ReplicaStatus(
         RESTORING,
         /** Computing timestamps, possibly behind the others. */
         RUNNING,
-        /** Stopped, because the input or the exchange messages after its completed timestamp are no longer retained, or a view exhausted the heap. */
+        /** Stopped, because the input or the exchange messages after its completed timestamp are no longer retained, or it cannot compute a view that its peer can. */
         STALE
     }
 }

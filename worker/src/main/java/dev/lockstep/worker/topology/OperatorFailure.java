@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Operators that the workers give up, because they cannot compute a timestamp with them. Each fails at the first timestamp
+ * Operators that the workers of release 0.1.0 gave up, because they could not compute a timestamp with them. Each fails at the first timestamp
  * from {@code fromTimestamp} through {@code throughTimestamp} at which it exists, as if it had exceeded a limit.
  *
  * @param stateNames the operators' fingerprints, or the names of their duplicates in a backfill

@@ -1,7 +1,9 @@
 package dev.lockstep.worker.topology;
 
+import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Tag;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param pending a layout with another group count that is catching up from {@code checkpoint} to take over
  * @param retiring the former serving layout, which runs on until the gateways have switched
  * @param drainingWorkers workers that give up their shards and receive no new ones
- * @param operatorFailures those that {@code checkpoint} does not hold yet; they are added only together with a new generation
+ * @param operatorFailures those of release 0.1.0 that {@code checkpoint} does not hold yet
  * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
  *     new one and has not caught up yet
  * @param seal null until a gateway has reported its frontier
+ * @param viewFailures the committed failures that were not logged before {@code checkpoint}
  */
 public record Topology(
         long version,
@@ -37,7 +40,8 @@ public record Topology(
         WithheldSnapshots withheldSnapshots,
         List<OperatorFailure> operatorFailures,
         boolean isCheckpointAwaited,
-        @Tag(11) @Nullable OutputSeal seal) {
+        @Tag(11) @Nullable OutputSeal seal,
+        @Tag(12) List<ViewFailure> viewFailures) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -49,7 +53,8 @@ public record Topology(
             WithheldSnapshots.NONE,
             List.of(),
             false,
-            null);
+            null,
+            List.of());
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
@@ -80,16 +85,17 @@ public record Topology(
         });
     }
 
-    public Topology withOperatorFailures(List<OperatorFailure> added) {
-        return copyWith(draft -> draft.operatorFailures.addAll(added));
+    public Topology withViewFailure(ViewFailure added) {
+        return copyWith(draft -> draft.viewFailures.add(added));
     }
 
     public Topology withCheckpointAwaited(boolean isAwaited) {
         return copyWith(draft -> draft.isCheckpointAwaited = isAwaited);
     }
 
-    public Topology withCheckpoint(Checkpoint newCheckpoint) {
+    public Topology withCheckpoint(Checkpoint newCheckpoint, long loggedFailureId) {
         return copyWith(draft -> {
+            draft.viewFailures.removeIf(failure -> failure.cause().id() <= loggedFailureId);
             draft.checkpoint = newCheckpoint;
             draft.operatorFailures.removeIf(failure -> failure.throughTimestamp() <= newCheckpoint.timestamp());
         });
@@ -125,7 +131,8 @@ public record Topology(
                 draft.withheldSnapshots,
                 List.copyOf(draft.operatorFailures),
                 draft.isCheckpointAwaited,
-                draft.seal);
+                draft.seal,
+                List.copyOf(draft.viewFailures));
     }
 
     /** A mutable copy of the components. */
@@ -133,6 +140,7 @@ public record Topology(
         final Map<String, HistoryHold> holds = new TreeMap<>(holds());
         final Set<Address> drainingWorkers = new TreeSet<>(drainingWorkers());
         final Set<OperatorFailure> operatorFailures = new LinkedHashSet<>(operatorFailures());
+        final List<ViewFailure> viewFailures = new ArrayList<>(viewFailures());
         long version = version();
 
         @Nullable

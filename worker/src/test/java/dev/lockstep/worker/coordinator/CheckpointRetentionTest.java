@@ -40,7 +40,8 @@ class CheckpointRetentionTest {
     private void commitCheckpointsThrough(int lastSecond) {
         for (long second = newest.timestamp() / 1_000 + 20; second <= lastSecond; second += 20) {
             Checkpoint added = new Checkpoint(second * 1_000, 1, List.of());
-            CompleteCheckpoint complete = new CompleteCheckpoint(added, List.of(SHARED_BLOB, createBlob(second)), true);
+            CompleteCheckpoint complete =
+                    new CompleteCheckpoint(added, List.of(SHARED_BLOB, createBlob(second)), 0, true);
             bases = CheckpointRetention.advanceBases(bases, added);
             liveBlobs = List.copyOf(retention.selectBlobs(newest, liveBlobs, complete, bases));
             newest = added;

@@ -1,0 +1,276 @@
+package dev.lockstep.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.lockstep.core.WorkBudget;
+import dev.lockstep.dataflow.control.BackfillStep;
+import dev.lockstep.dataflow.control.ControlRecord;
+import dev.lockstep.dataflow.control.ControlState;
+import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.control.FailureProposal;
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.control.ShardSupervisor;
+import dev.lockstep.dataflow.control.ViewFailure;
+import dev.lockstep.dataflow.exchange.ExchangeOperator;
+import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.graph.BackfillScheduler;
+import dev.lockstep.dataflow.graph.FailureProposer;
+import dev.lockstep.dataflow.graph.FailureTracker;
+import dev.lockstep.dataflow.graph.PlanManager;
+import dev.lockstep.dataflow.graph.WorkLimiter;
+import dev.lockstep.dataflow.runtime.OperatorStoppedException;
+import dev.lockstep.dataflow.runtime.ResourceLimitException;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.table.TableDelta;
+import dev.lockstep.state.RowTable;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Shard} that obeys and proposes control records: failures, backfill steps and the semantics version. */
+public final class ShardControl {
+    private final ShardContext shard;
+    private final PlanManager plans;
+    private final FailureTracker failures;
+    private final FailureProposer proposer;
+    private final BackfillScheduler backfills;
+    private final WorkBudget budget = new WorkBudget(this::monitorStage);
+
+    /** By view id, the usage of a failed view before its state was freed. */
+    private final Map<Integer, ViewUsage> usageAtFailure = new TreeMap<>();
+
+    private SemanticsVersion semantics;
+    private boolean areSemanticsChecked;
+    private @Nullable BackfillStep backfillStep;
+    private @Nullable ShardSupervisor supervisor;
+    private @Nullable WorkLimiter limiter;
+
+    ShardControl(ShardContext shard, PlanManager plans, int backfillRowsPerStep, ControlState state) {
+        this.shard = shard;
+        this.plans = plans;
+        this.failures = new FailureTracker(shard, plans, state.loggedFailureId());
+        this.proposer = new FailureProposer(shard, plans, failures);
+        this.backfills = new BackfillScheduler(shard.shardIndex(), backfillRowsPerStep, plans);
+        this.semantics = state.semantics();
+    }
+
+    /** Leaves all decisions to a cluster. The caller must then pass each stage's payloads to {@link #completeStage}. */
+    public void setSupervisor(ShardSupervisor newSupervisor) {
+        supervisor = newSupervisor;
+        limiter = new WorkLimiter(shard, newSupervisor, proposer);
+        shard.timer().setClock(newSupervisor::getNanos);
+    }
+
+    /**
+     * Makes a stage's {@code payloads} ready for sending, or after the last stage makes the step ready to finish. Returns false while
+     * a proposed failure is undecided; the caller repeats the call after the supervisor has news.
+     */
+    public boolean completeStage(byte[] @Nullable [] payloads, boolean isLast) {
+        if (isLast) {
+            flushOperators();
+        }
+        if (proposer.updateProposals(supervisor)) {
+            return false;
+        }
+        if (!isLast) {
+            failures.announceFailures(payloads);
+        }
+        return true;
+    }
+
+    /** Returns the control record that this shard proposes after a step. Only shard 0 proposes any. */
+    public ControlRecord proposeControl() {
+        if (supervisor == null || shard.shardIndex() != 0) {
+            return ControlRecord.NONE;
+        }
+        List<ViewFailure> unlogged = supervisor.getCommittedFailures().stream()
+                .filter(failure -> failure.cause().id() > failures.getLoggedId())
+                .toList();
+        return new ControlRecord(
+                unlogged, backfills.getProposal(), hasOtherSemantics() ? supervisor.getSemantics() : null);
+    }
+
+    /** Returns the failure of the operator that has thrown {@code cause}, or null if none was running. */
+    public @Nullable FailureProposal describeCrash(Throwable cause) {
+        StreamOperator running = shard.timer().getRunningOperator();
+        return running == null ? null : proposer.describeCrash(running, cause);
+    }
+
+    /** Returns the version with which the state has been computed. */
+    public SemanticsVersion getSemantics() {
+        return semantics;
+    }
+
+    public long getLoggedFailureId() {
+        return failures.getLoggedId();
+    }
+
+    /** Returns what each view costs on this shard, by id. */
+    public Map<Integer, ViewUsage> collectViewUsage() {
+        Map<Integer, ViewUsage> usage = ViewUsage.collectUsage(plans.listOperators());
+        usage.putAll(usageAtFailure);
+        return usage;
+    }
+
+    FailureTracker getFailures() {
+        return failures;
+    }
+
+    BackfillScheduler getBackfills() {
+        return backfills;
+    }
+
+    ControlState getState() {
+        return new ControlState(
+                semantics,
+                plans.getBackfillTimestamp(),
+                failures.getLoggedId(),
+                plans.getFailedViews(),
+                failures.getUnloggedFailures());
+    }
+
+    private boolean hasControlRecords() {
+        return !semantics.equals(SemanticsVersion.UNLOGGED);
+    }
+
+    /** Returns whether a worker is replaying the log of release 0.1.0, and so needs the limits of that release. */
+    boolean isReplayingRelease() {
+        return supervisor != null && !hasControlRecords();
+    }
+
+    void reportFailure(StreamOperator operator, String message) {
+        proposer.requireFailure(List.of(operator), message, false);
+    }
+
+    /** Applies the failures of a checkpoint that are not in its {@link ControlState#failedViews}. */
+    void restoreFailures(List<ViewFailure> unlogged) {
+        unlogged.forEach(failures::addFailure);
+        Set<Long> owners = shard.errors().listFailedOwners();
+        requireFailures(
+                operator -> owners.contains(operator.getContext().getOwner()),
+                FailureCause.UNRECORDED.message(),
+                false);
+    }
+
+    /** Applies the timestamp's control record and its catalog. */
+    void beginStep(StepInput input) {
+        shard.timer().beginStep();
+        if (limiter != null) {
+            limiter.beginStep();
+        }
+        ControlRecord control = input.control();
+        backfillStep = control.backfill();
+        if (supervisor != null) {
+            supervisor.getCommittedFailures().forEach(failures::addFailure);
+        }
+        checkSemantics();
+        failures.logFailures(control.failures());
+        semantics = Objects.requireNonNullElse(control.semantics(), semantics);
+        if (input.catalog() != null) {
+            plans.beginChange(input.catalog());
+            failures.stopOperators();
+        }
+        areSemanticsChecked &= input.catalog() == null && control.equals(ControlRecord.NONE);
+        checkSemantics();
+    }
+
+    /** Runs a part of a step, which is timed and can be interrupted. */
+    <T> T runWork(Supplier<T> work) {
+        shard.timer().resumeStep();
+        T result = budget.call(work);
+        shard.timer().chargeInterval();
+        return result;
+    }
+
+    void planBackfill(Outbox outbox) {
+        backfills.beginStep(hasControlRecords(), backfillStep, shard.store().getTimestamp(), outbox);
+    }
+
+    void pushTableDelta(TableDelta delta) {
+        if (limiter != null) {
+            limiter.countTableRows(delta.getRows().getRowCount());
+        }
+        plans.pushTableDelta(delta);
+    }
+
+    /** Ends a step whose deltas have been taken. */
+    void finishStep() {
+        if (limiter != null) {
+            limiter.finishStep();
+        }
+        Set<Integer> failedViewIds = failures.listFailedViews().keySet();
+        usageAtFailure.keySet().retainAll(failedViewIds);
+        if (!failures.getUnloggedFailures().isEmpty()) {
+            usageAtFailure.putAll(Maps.filterKeys(collectViewUsage(), failedViewIds::contains));
+        }
+        backfills.finishStep();
+        failures.finishStep();
+    }
+
+    boolean isSupervised() {
+        return supervisor != null;
+    }
+
+    private void flushOperators() {
+        runWork(() -> {
+            plans.getActiveGraph().flushDeferredOperators();
+            return true;
+        });
+        long maxWords = shard.getLimits().maxStateWords();
+        for (StreamOperator operator : shard.timer().getStepOperators()) {
+            long wordCount = 0;
+            for (RowTable table : operator.getContext().getTables()) {
+                wordCount += (long) table.getRowCount() * table.getLayout().getWidth();
+            }
+            if (wordCount > maxWords && !operator.hasFailed()) {
+                reportFailure(
+                        operator,
+                        requireNonNull(
+                                new ResourceLimitException("max_state_words", maxWords, wordCount).getMessage()));
+            }
+        }
+    }
+
+    /** An exchange is never unwound, because it may be writing to a payload that all views share; its loops are short. */
+    private void monitorStage() {
+        if (limiter != null && !proposer.updateProposals(supervisor)) {
+            limiter.checkLimits();
+        }
+        StreamOperator running = shard.timer().getRunningOperator();
+        if (running != null && running.hasFailed() && !(running instanceof ExchangeOperator)) {
+            throw new OperatorStoppedException();
+        }
+    }
+
+    private boolean hasOtherSemantics() {
+        return supervisor != null && !semantics.equals(supervisor.getSemantics());
+    }
+
+    private void checkSemantics() {
+        if (!areSemanticsChecked && hasOtherSemantics()) {
+            SemanticsVersion own = requireNonNull(supervisor).getSemantics();
+            requireFailures(
+                    operator -> semantics.affectsOperator(
+                            own, operator.getContext().getNode().operator()),
+                    "it was computed with semantics_version=%s, and a worker has %s".formatted(semantics, own),
+                    true);
+        }
+        areSemanticsChecked = true;
+    }
+
+    private void requireFailures(Predicate<StreamOperator> isFailing, String message, boolean isOutdated) {
+        List<StreamOperator> operators = plans.listOperators().stream()
+                .filter(operator -> !operator.hasFailed() && isFailing.test(operator))
+                .toList();
+        if (!operators.isEmpty()) {
+            proposer.requireFailure(operators, message, isOutdated);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.lockstep.dataflow.control;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+
+/**
+ * The work that a backfill does at one timestamp, on each shard.
+ *
+ * @param startTimestamp identifies the backfill; any other ignores this step
+ * @param phase {@link #SCANNING}, the id of the last plan node that emits deferred output, or {@link #ACTIVATION}
+ * @param rowCount about how many rows are read, and emitted by each such node
+ */
+public record BackfillStep(long startTimestamp, int phase, int rowCount) {
+    public static final int SCANNING = -1;
+
+    /** Makes the views active at the end of the timestamp, however much work is left on any shard. */
+    public static final int ACTIVATION = Integer.MAX_VALUE;
+
+    /** Returns the step that both shards are ready for. */
+    public BackfillStep limitTo(BackfillStep other) {
+        return new BackfillStep(startTimestamp, Math.min(phase, other.phase), Math.min(rowCount, other.rowCount));
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(startTimestamp).writeInt(phase).writeInt(rowCount);
+    }
+
+    public static BackfillStep readFrom(ByteReader reader) {
+        return new BackfillStep(reader.readVarint(), reader.readInt(), reader.readInt());
+    }
+}

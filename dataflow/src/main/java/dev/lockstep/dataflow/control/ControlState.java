@@ -1,0 +1,45 @@
+package dev.lockstep.dataflow.control;
+
+import com.google.common.collect.ImmutableMap;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The sum of the control records up to a checkpoint.
+ *
+ * @param backfillTimestamp the {@link BackfillStep#startTimestamp} of a running backfill
+ * @param loggedFailureId the id of the newest failure that a control record has had
+ * @param failedViews the views of the logged failures, by id
+ * @param unloggedFailures the other failures that the shard knew of
+ */
+public record ControlState(
+        SemanticsVersion semantics,
+        long backfillTimestamp,
+        long loggedFailureId,
+        Map<Integer, FailureCause> failedViews,
+        List<ViewFailure> unloggedFailures) {
+    public static final ControlState INITIAL = new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of());
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(semantics.revision())
+                .writeString(semantics.platform())
+                .writeVarint(backfillTimestamp)
+                .writeVarint(loggedFailureId)
+                .writeList(
+                        List.copyOf(failedViews.entrySet()),
+                        (view, views) -> view.getValue().writeTo(views.writeVarint(view.getKey())))
+                .writeList(unloggedFailures, ViewFailure::writeTo);
+    }
+
+    public static ControlState readFrom(ByteReader reader) {
+        return new ControlState(
+                new SemanticsVersion(reader.readVarintAsInt(), reader.readString()),
+                reader.readVarint(),
+                reader.readVarint(),
+                ImmutableMap.copyOf(
+                        reader.readList(_ -> Map.entry(reader.readVarintAsInt(), FailureCause.readFrom(reader)))),
+                reader.readList(ViewFailure::readFrom));
+    }
+}

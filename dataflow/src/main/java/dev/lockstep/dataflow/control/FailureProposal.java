@@ -1,0 +1,9 @@
+package dev.lockstep.dataflow.control;
+
+/**
+ * A failure that a shard asks the cluster to commit. Until it has an answer, the shard sends and publishes nothing.
+ *
+ * @param isRequired whether the shard has lost the operators' state, and so cannot continue after a rejection
+ * @param knownId the id of the newest committed failure that the shard has seen
+ */
+public record FailureProposal(ViewFailure failure, boolean isRequired, long knownId) {}

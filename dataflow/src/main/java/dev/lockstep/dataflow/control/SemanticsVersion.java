@@ -1,0 +1,78 @@
+package dev.lockstep.dataflow.control;
+
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.SemanticsChanges;
+import dev.lockstep.plan.physical.Measure;
+import dev.lockstep.plan.physical.Operator;
+import java.time.zone.ZoneRulesProvider;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything besides its arguments that an expression's result depends on. State cannot be maintained under another version
+ * than it was computed with, because a retraction would not cancel its insertion.
+ *
+ * @param revision grows with each release that changes a result
+ * @param platform the version of the JDK's time zone database; empty if unknown
+ */
+public record SemanticsVersion(int revision, String platform) {
+    /** Release 0.1.0, whose log has no control records. */
+    public static final SemanticsVersion UNLOGGED = new SemanticsVersion(1, "");
+
+    public static final SemanticsVersion CURRENT = new SemanticsVersion(
+            2, "tzdb-" + ZoneRulesProvider.getVersions("UTC").lastKey());
+
+    /** Returns whether {@code operator} may compute another result under {@code other}. */
+    public boolean affectsOperator(SemanticsVersion other, Operator operator) {
+        boolean isOtherPlatform = !platform.isEmpty() && !other.platform.isEmpty() && !platform.equals(other.platform);
+        return listExpressions(operator).stream()
+                .anyMatch(
+                        expression -> (revision != other.revision && SemanticsChanges.isChangedSinceRelease(expression))
+                                || (isOtherPlatform && SemanticsChanges.dependsOnPlatform(expression)));
+    }
+
+    @Override
+    public String toString() {
+        return platform.isEmpty() ? String.valueOf(revision) : revision + "/" + platform;
+    }
+
+    private static List<Expression> listExpressions(Operator operator) {
+        List<Expression> expressions = new ArrayList<>();
+        switch (operator) {
+            case Operator.Filter filter -> expressions.add(filter.predicate());
+            case Operator.Project project -> expressions.addAll(project.expressions());
+            case Operator.Join join -> expressions.add(join.residual());
+            case Operator.TemporalFilter filter -> expressions.add(filter.bound());
+            case Operator.Sink sink -> {
+                expressions.add(sink.predicate());
+                expressions.addAll(sink.expressions());
+            }
+            case Operator.Combine combine -> {
+                expressions.addAll(combine.keys());
+                combine.measures().forEach(measure -> addExpressions(measure, expressions));
+            }
+            case Operator.OrderedAggregate aggregate ->
+                aggregate.calls().forEach(call -> {
+                    expressions.addAll(call.arguments());
+                    call.ordering().forEach(key -> expressions.add(key.expression()));
+                });
+            case Operator.Window window ->
+                window.calls()
+                        .forEach(call -> call.mapExpressions(expression -> {
+                            expressions.add(expression);
+                            return expression;
+                        }));
+            default -> {}
+        }
+        return expressions;
+    }
+
+    private static void addExpressions(Measure measure, List<Expression> expressions) {
+        expressions.add(measure.condition());
+        if (measure.term() instanceof Measure.Value(Expression value)) {
+            expressions.add(value);
+        } else if (measure.term() instanceof Measure.Product product) {
+            expressions.add(product.factor());
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.lockstep.dataflow.control;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The decision that some views fail.
+ *
+ * @param stateNames the operators that stop: the cause, and those that feed only these views
+ */
+public record ViewFailure(FailureCause cause, List<Integer> viewIds, Set<String> stateNames) {
+    public ViewFailure withId(long id) {
+        return new ViewFailure(cause.withId(id), viewIds, stateNames);
+    }
+
+    public void writeTo(ByteWriter writer) {
+        cause.writeTo(writer);
+        writer.writeIntList(viewIds).writeList(List.copyOf(stateNames), (name, names) -> names.writeString(name));
+    }
+
+    public static ViewFailure readFrom(ByteReader reader) {
+        return new ViewFailure(
+                FailureCause.readFrom(reader),
+                reader.readIntList(),
+                new TreeSet<>(reader.readList(ByteReader::readString)));
+    }
+}

@@ -1,0 +1,134 @@
+package dev.lockstep.dataflow.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.dataflow.control.BackfillStep;
+import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.exchange.Section;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the {@link BackfillStep}s of the log, and finds the next one to propose: at each timestamp every shard tells shard 0 which
+ * step it is ready for. A backfill of few rows in all is a function of the input, and shard 0 announces its activation in
+ * its first timestamp.
+ *
+ * <p>Without control records, in a {@code LocalEngine} and in the log of release 0.1.0, each timestamp reads a fixed number of
+ * rows, and shard 0 announces the activation in the timestamp in which all shards are ready for it.
+ */
+public final class BackfillScheduler {
+    /** That announcement takes a payload to shard 0 and one back. */
+    public static final int MIN_STAGE_COUNT = 3;
+
+    private static final int COORDINATOR_INDEX = 0;
+    private static final int IMMEDIATE_DIVISOR = 32;
+
+    private final int shardIndex;
+    private final int maxRowCount;
+    private final int immediateRowCount;
+    private final PlanManager plans;
+    private BackfillPacer pacer = new BackfillPacer();
+    private @Nullable BackfillStep step;
+    private @Nullable BackfillStep proposal;
+    private boolean isLogged;
+    private int pacedPhase = BackfillStep.SCANNING;
+    private long startNanos;
+
+    /** In the first timestamp of a backfill, the rows of the shards that have reported; otherwise more than any limit. */
+    private long sourceRowCount;
+
+    public BackfillScheduler(int shardIndex, int maxRowCount, PlanManager plans) {
+        this.shardIndex = shardIndex;
+        this.maxRowCount = maxRowCount;
+        this.immediateRowCount = maxRowCount / IMMEDIATE_DIVISOR;
+        this.plans = plans;
+    }
+
+    /** Plans the timestamp's work in stage 0. {@code logged} is ignored unless the log {@code hasControlRecords}. */
+    public void beginStep(boolean hasControlRecords, @Nullable BackfillStep logged, long timestamp, Outbox outbox) {
+        isLogged = hasControlRecords;
+        step = null;
+        proposal = null;
+        Backfill backfill = plans.findBackfill();
+        if (backfill == null) {
+            return;
+        }
+        long startTimestamp = plans.getBackfillTimestamp();
+        sourceRowCount =
+                startTimestamp == timestamp && !plans.isRebuilding() ? backfill.getRowCount() : Integer.MAX_VALUE;
+        int nextPhase;
+        if (isLogged) {
+            if (sourceRowCount <= immediateRowCount) {
+                backfill.planAllRows();
+            }
+            step = chooseStep(logged, startTimestamp, timestamp);
+            startNanos = backfill.getTotalNanos();
+            nextPhase = backfill.planStep(step);
+        } else {
+            nextPhase = backfill.planScans(maxRowCount, false) ? BackfillStep.ACTIVATION : BackfillStep.SCANNING;
+        }
+        BackfillStep next = new BackfillStep(startTimestamp, nextPhase, pacer.getRowCount(maxRowCount));
+        if (shardIndex == COORDINATOR_INDEX) {
+            proposal = next;
+        } else {
+            outbox.addSection(
+                    COORDINATOR_INDEX, Section.BACKFILL_DONE, body -> next.writeTo(body.writeVarint(sourceRowCount)));
+        }
+    }
+
+    public void receiveReport(ByteReader body) {
+        sourceRowCount += body.readVarint();
+        proposal = requireNonNull(proposal).limitTo(BackfillStep.readFrom(body));
+    }
+
+    /** Announces the activation in stage 1, if it needs no control record. */
+    public void announceActivation(Outbox outbox) {
+        if ((!isLogged || sourceRowCount <= immediateRowCount)
+                && proposal != null
+                && proposal.phase() == BackfillStep.ACTIVATION) {
+            step = proposal;
+            outbox.broadcastSection(COORDINATOR_INDEX, Section.SWITCH_PLAN, proposal::writeTo);
+        }
+    }
+
+    public void receiveActivation(ByteReader body) {
+        step = BackfillStep.readFrom(body);
+    }
+
+    /** Activates the views if that is this timestamp's step, and otherwise measures the step. */
+    public void finishStep() {
+        Backfill backfill = plans.findBackfill();
+        if (step == null || backfill == null) {
+            return;
+        }
+        if (step.phase() == BackfillStep.ACTIVATION) {
+            plans.switchPlan();
+            proposal = null;
+        } else {
+            long scannedCount = backfill.getPlannedRowCount();
+            pacer.addMeasurement(
+                    scannedCount > 0 ? scannedCount : step.rowCount(), backfill.getTotalNanos() - startNanos);
+        }
+    }
+
+    /** Returns, on shard 0, the step that all shards are ready for. A new phase has another cost per row, so it starts small. */
+    public @Nullable BackfillStep getProposal() {
+        if (proposal == null || proposal.phase() == pacedPhase) {
+            return proposal;
+        }
+        return proposal.limitTo(new BackfillStep(0, BackfillStep.ACTIVATION, BackfillPacer.INITIAL_ROW_COUNT));
+    }
+
+    private @Nullable BackfillStep chooseStep(@Nullable BackfillStep logged, long startTimestamp, long timestamp) {
+        if (startTimestamp == timestamp) {
+            pacer = new BackfillPacer();
+            pacedPhase = BackfillStep.SCANNING;
+            return new BackfillStep(startTimestamp, pacedPhase, pacer.getRowCount(maxRowCount));
+        }
+        if (logged == null || logged.startTimestamp() != startTimestamp) {
+            return null;
+        }
+        pacedPhase = logged.phase();
+        return logged;
+    }
+}

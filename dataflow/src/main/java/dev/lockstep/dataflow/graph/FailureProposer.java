@@ -1,0 +1,131 @@
+package dev.lockstep.dataflow.graph;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.control.FailureProposal;
+import dev.lockstep.dataflow.control.ShardSupervisor;
+import dev.lockstep.dataflow.control.ViewFailure;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the limits that operators meet on one shard into decided failures, one proposal at a time. Without a supervisor, as in a
+ * {@code LocalEngine}, the shard decides by itself.
+ */
+public final class FailureProposer {
+    private record Report(List<StreamOperator> operators, String message, boolean isRequired, boolean isOutdated) {
+        boolean isDecided() {
+            return operators.stream()
+                    .map(StreamOperator::getFailure)
+                    .allMatch(cause -> cause != null && cause.id() != FailureCause.UNCOMMITTED);
+        }
+    }
+
+    private record OpenProposal(Report report, CompletableFuture<Boolean> rejection) {}
+
+    private final ShardContext shard;
+    private final PlanManager plans;
+    private final FailureTracker failures;
+    private final Deque<Report> reports = new ArrayDeque<>();
+    private @Nullable OpenProposal open;
+    private long knownId;
+
+    public FailureProposer(ShardContext shard, PlanManager plans, FailureTracker failures) {
+        this.shard = shard;
+        this.plans = plans;
+        this.failures = failures;
+    }
+
+    /** Stops operators that cannot continue. */
+    public void requireFailure(List<StreamOperator> operators, String message, boolean isOutdated) {
+        Report report = new Report(operators, message, true, isOutdated);
+        operators.forEach(operator -> operator.fail(createCause(report)));
+        reports.add(report);
+    }
+
+    /** Asks to stop operators, which continue until that is decided. */
+    public void suggestFailure(List<StreamOperator> operators, String message) {
+        reports.add(new Report(operators, message, false, false));
+    }
+
+    /** Applies what has been decided, proposes the next failure, and returns whether a decision is still outstanding. */
+    public boolean updateProposals(@Nullable ShardSupervisor supervisor) {
+        if (open != null && open.rejection.isDone()) {
+            if (open.rejection.join() && !open.report.isRequired) {
+                reports.remove(open.report);
+            }
+            open = null;
+        }
+        if (supervisor != null) {
+            for (ViewFailure failure : supervisor.getCommittedFailures()) {
+                failures.addFailure(failure);
+                knownId = Math.max(knownId, failure.cause().id());
+            }
+        }
+        while (!reports.isEmpty() && (supervisor == null || reports.element().isDecided())) {
+            Report report = reports.remove();
+            open = null;
+            if (!report.isDecided()) {
+                failures.addFailure(createFailure(report).withId(0));
+            }
+        }
+        if (supervisor != null && open == null && !reports.isEmpty()) {
+            Report report = reports.element();
+            open = new OpenProposal(
+                    report,
+                    supervisor.proposeFailure(new FailureProposal(createFailure(report), report.isRequired, knownId)));
+        }
+        return !reports.isEmpty();
+    }
+
+    /** Returns the failure of an operator that has thrown an unexpected exception. */
+    public FailureProposal describeCrash(StreamOperator operator, Throwable cause) {
+        return new FailureProposal(
+                createFailure(new Report(List.of(operator), "an operator threw " + cause, true, false)), true, knownId);
+    }
+
+    private FailureCause createCause(Report report) {
+        return new FailureCause(
+                FailureCause.UNCOMMITTED,
+                shard.store().getTimestamp(),
+                plans.getLatestCatalog().getVersion(),
+                report.message,
+                report.isOutdated);
+    }
+
+    /** Scans, which cannot stall, keep running, because a view that is created meanwhile probably shares them. */
+    private ViewFailure createFailure(Report report) {
+        Set<StreamOperator> stopped = Sets.newIdentityHashSet();
+        Iterables.addAll(stopped, ViewErrors.listDependents(report.operators));
+        Set<String> neededFingerprints = new HashSet<>();
+        Set<String> stateNames = new TreeSet<>();
+        Set<Integer> viewIds = new TreeSet<>();
+        // The backfill comes first, so its duplicates keep their originals running.
+        for (StreamOperator operator : plans.listOperators().reversed()) {
+            PhysicalNode node = operator.getContext().getNode();
+            boolean isUnused = !operator.getConsumers().isEmpty()
+                    && !(node.operator() instanceof Operator.Scan)
+                    && !neededFingerprints.contains(node.fingerprint())
+                    && operator.getConsumers().stream().allMatch(edge -> stopped.contains(edge.operator()));
+            if (isUnused || stopped.contains(operator)) {
+                stopped.add(operator);
+                stateNames.add(operator.getContext().getStateName());
+                viewIds.addAll(ViewErrors.listViewIds(node));
+            } else {
+                neededFingerprints.add(node.fingerprint());
+            }
+        }
+        return new ViewFailure(createCause(report), List.copyOf(viewIds), stateNames);
+    }
+}

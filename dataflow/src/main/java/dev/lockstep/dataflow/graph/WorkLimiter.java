@@ -1,0 +1,202 @@
+package dev.lockstep.dataflow.graph;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.dataflow.control.ShardSupervisor;
+import dev.lockstep.dataflow.runtime.OperatorTimer;
+import dev.lockstep.dataflow.runtime.OperatorUsage;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.sink.SinkOperator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Suggests suspending the views that hold back a timestamp. It counts only the thread's CPU time, and allows time in proportion
+ * to the rows involved, so that a pause, a busy machine or a large transaction suspends nothing.
+ *
+ * <ul>
+ *   <li>An operator is suspended within a timestamp if its work is not linear in its input, output and state.
+ *   <li>Linear work, such as the fan-out of a dimension row, may take any time, but not timestamp after timestamp.
+ *   <li>A view that a later record drops may take almost no time.
+ * </ul>
+ */
+public final class WorkLimiter {
+    private static final long MILLI_NANOS = 1_000_000;
+    private static final long CHECK_INTERVAL_NANOS = 20 * MILLI_NANOS;
+    private static final long MAX_EXCESS_NANOS = 400 * MILLI_NANOS;
+    private static final long MAX_DROPPED_NANOS = 50 * MILLI_NANOS;
+
+    /** About a hundred times the usual cost. */
+    private static final long NANOS_PER_ROW = 10_000;
+
+    /** For rebuilding a cache after a restore. */
+    private static final long NANOS_PER_STORED_ROW = 3_000;
+
+    /** The allowance for wide rows, as a multiple of the time that applying them to the tables has taken. */
+    private static final int TABLE_TIME_FACTOR = 4;
+
+    /** A slow timestamp scores 1, or more if it was issued before the previous one had ended. */
+    private static final double MAX_SLOW_SCORE = 6.5;
+
+    private static final int BACKLOG_SCORE = 3;
+    private static final long BACKLOG_SLACK_MILLIS = 50;
+    private static final double SCORE_DECAY_MILLIS = 10_000;
+
+    private record SlowStep(long timestamp, long durationMillis, double score, int count) {
+        SlowStep createNext(long nextTimestamp, long nextDurationMillis) {
+            if (nextTimestamp == timestamp) {
+                return new SlowStep(timestamp, nextDurationMillis, score, count);
+            }
+            long gapMillis = getGapMillis(nextTimestamp);
+            double nextScore = gapMillis <= BACKLOG_SLACK_MILLIS
+                    ? score + BACKLOG_SCORE
+                    : score + 1 - gapMillis / SCORE_DECAY_MILLIS;
+            return new SlowStep(nextTimestamp, nextDurationMillis, nextScore, count + 1);
+        }
+
+        long getGapMillis(long nextTimestamp) {
+            return nextTimestamp - timestamp - durationMillis;
+        }
+    }
+
+    private final ShardContext shard;
+    private final OperatorTimer timer;
+    private final ShardSupervisor supervisor;
+    private final FailureProposer proposer;
+
+    /** By the state name of a sink, its last slow timestamp. */
+    private final Map<String, SlowStep> slowSteps = new HashMap<>();
+
+    private long startNanos;
+    private long startCpuNanos;
+    private long nextCheckNanos;
+    private long tableRowCount;
+
+    public WorkLimiter(ShardContext shard, ShardSupervisor supervisor, FailureProposer proposer) {
+        this.shard = shard;
+        this.timer = shard.timer();
+        this.supervisor = supervisor;
+        this.proposer = proposer;
+    }
+
+    public void beginStep() {
+        startNanos = supervisor.getNanos();
+        startCpuNanos = supervisor.getThreadCpuNanos();
+        nextCheckNanos = MAX_DROPPED_NANOS;
+        tableRowCount = 0;
+        slowSteps.values().removeIf(slow -> slow.getGapMillis(getTimestamp()) > slow.score * SCORE_DECAY_MILLIS);
+    }
+
+    public void countTableRows(int rowCount) {
+        tableRowCount += rowCount;
+    }
+
+    /** Checks the limits if that is due. No decision may be outstanding. */
+    public void checkLimits() {
+        timer.chargeInterval();
+        if (timer.getStepNanos() < nextCheckNanos || supervisor.isPublished(getTimestamp())) {
+            return;
+        }
+        nextCheckNanos = timer.getStepNanos() + CHECK_INTERVAL_NANOS;
+        double cpuShare = Math.min(1, (double) (supervisor.getThreadCpuNanos() - startCpuNanos) / timer.getStepNanos());
+        Map<StreamOperator, Long> nanosBySink = new LinkedHashMap<>();
+        for (StreamOperator operator : timer.getStepOperators()) {
+            long nanos = operator.getUsage().getStepNanos();
+            if (operator.hasFailed() || Math.max(nanos, operator.getUsage().getAmplifiedNanos()) < MILLI_NANOS) {
+                continue;
+            }
+            if (suspendIfSuperlinear(operator, cpuShare)) {
+                return;
+            }
+            Iterables.filter(ViewErrors.listDependents(List.of(operator)), SinkOperator.class)
+                    .forEach(sink -> nanosBySink.merge(sink, nanos, Long::sum));
+        }
+        nanosBySink.keySet().removeIf(StreamOperator::hasFailed);
+        suspendDroppedViews(nanosBySink);
+        suspendSlowViews(nanosBySink, cpuShare);
+    }
+
+    /** Records how long the timestamp took, waits included, if it was slow. */
+    public void finishStep() {
+        slowSteps.replaceAll((_, slow) -> slow.timestamp == getTimestamp()
+                ? slow.createNext(slow.timestamp, (supervisor.getNanos() - startNanos) / MILLI_NANOS)
+                : slow);
+    }
+
+    private boolean suspendIfSuperlinear(StreamOperator operator, double cpuShare) {
+        OperatorUsage usage = operator.getUsage();
+        long ownAllowance = NANOS_PER_ROW * usage.getStepRowCount()
+                + NANOS_PER_STORED_ROW * operator.getContext().getRowCount();
+        long excessNanos = Math.max(
+                getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance),
+                getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));
+        if (excessNanos > MAX_EXCESS_NANOS) {
+            proposer.suggestFailure(
+                    List.of(operator),
+                    "at one timestamp its %s operator took %d ms more CPU time than its input and its state allow, above max_excess_cpu=%d ms"
+                            .formatted(
+                                    operator.getContext()
+                                            .getNode()
+                                            .operator()
+                                            .getClass()
+                                            .getSimpleName(),
+                                    excessNanos / MILLI_NANOS,
+                                    MAX_EXCESS_NANOS / MILLI_NANOS));
+        }
+        return excessNanos > MAX_EXCESS_NANOS;
+    }
+
+    private void suspendDroppedViews(Map<StreamOperator, Long> nanosBySink) {
+        List<StreamOperator> dropped = new ArrayList<>();
+        nanosBySink.forEach((sink, nanos) -> {
+            if (nanos > MAX_DROPPED_NANOS
+                    && ViewErrors.listViewIds(sink.getContext().getNode()).stream()
+                            .allMatch(supervisor::isDropped)) {
+                dropped.add(sink);
+            }
+        });
+        if (!dropped.isEmpty()) {
+            proposer.suggestFailure(dropped, "it is being dropped");
+        }
+    }
+
+    private void suspendSlowViews(Map<StreamOperator, Long> nanosBySink, double cpuShare) {
+        // The changes of all shards may meet on this one.
+        long allowanceNanos = NANOS_PER_ROW * tableRowCount * shard.shardCount();
+        List<StreamOperator> suspended = new ArrayList<>();
+        int slowCount = 0;
+        for (Map.Entry<StreamOperator, Long> sink : nanosBySink.entrySet()) {
+            if (getExcessNanos(sink.getValue(), cpuShare, allowanceNanos) > MAX_EXCESS_NANOS) {
+                SlowStep slow = slowSteps.merge(
+                        sink.getKey().getContext().getStateName(),
+                        new SlowStep(getTimestamp(), 0, 1, 1),
+                        (last, _) -> last.createNext(getTimestamp(), 0));
+                if (slow.score > MAX_SLOW_SCORE) {
+                    suspended.add(sink.getKey());
+                    slowCount = slow.count;
+                }
+            }
+        }
+        if (!suspended.isEmpty()) {
+            proposer.suggestFailure(
+                    suspended,
+                    "it cannot keep up: at %d recent timestamps its CPU time exceeded what their changes allow by max_excess_cpu=%d ms"
+                            .formatted(slowCount, MAX_EXCESS_NANOS / MILLI_NANOS));
+        }
+    }
+
+    private long getExcessNanos(long nanos, double cpuShare, long allowanceNanos) {
+        return (long) (cpuShare
+                        * (double) (nanos
+                                - timer.getLongestIntervalNanos()
+                                - TABLE_TIME_FACTOR * timer.getUnattributedNanos()))
+                - allowanceNanos;
+    }
+
+    private long getTimestamp() {
+        return shard.store().getTimestamp();
+    }
+}

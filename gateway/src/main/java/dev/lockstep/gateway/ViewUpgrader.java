@@ -1,0 +1,72 @@
+package dev.lockstep.gateway;
+
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.ViewRebuilds;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds the views whose meaning a new release or JDK has changed, once all workers run it. Every gateway tries, and the first
+ * commit wins.
+ */
+final class ViewUpgrader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ViewUpgrader.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private final Environment environment;
+    private final Backend backend;
+    private final CoordinatorClient coordinator;
+    private final Executor planner;
+    private boolean mayHaveOldBindings = true;
+    private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
+
+    private ViewUpgrader(Environment environment, Backend backend, CoordinatorClient coordinator) {
+        this.environment = environment;
+        this.backend = backend;
+        this.coordinator = coordinator;
+        this.planner = environment.createComputeExecutor("view-upgrade");
+    }
+
+    static void start(Environment environment, Backend backend, CoordinatorClient coordinator) {
+        environment
+                .getScheduler()
+                .scheduleRepeating(
+                        CHECK_INTERVAL, new ViewUpgrader(environment, backend, coordinator)::upgradeIfNeeded);
+    }
+
+    private void upgradeIfNeeded() {
+        Catalog catalog = backend.getCachedCatalog();
+        if (catalog.getVersion() == 0 || !attempt.isDone()) {
+            return;
+        }
+        mayHaveOldBindings = mayHaveOldBindings && ViewRebuilds.hasOldBindings(catalog);
+        Set<Integer> viewIds = new TreeSet<>();
+        backend.getFailedViews().forEach((viewId, cause) -> {
+            if (cause.isOutdated()
+                    && catalog.findRelation(viewId) != null
+                    && catalog.getCreationVersion(viewId) <= cause.catalogVersion()) {
+                viewIds.add(viewId);
+            }
+        });
+        if (mayHaveOldBindings || !viewIds.isEmpty()) {
+            attempt = coordinator
+                    .getClusterStatus()
+                    .thenCompose(status -> status.isUpgrading() || !status.isServing()
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.supplyAsync(() -> ViewRebuilds.upgradeViews(catalog, viewIds), planner)
+                                    .thenCompose(backend::changeCatalog));
+            environment.whenComplete(
+                    attempt,
+                    _ -> {},
+                    failure -> LOGGER.info("Rebuilding viewIds={} will be retried: {}", viewIds, failure.getMessage()));
+        }
+    }
+}

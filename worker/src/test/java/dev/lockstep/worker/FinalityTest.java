@@ -1,0 +1,174 @@
+package dev.lockstep.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
+import dev.lockstep.worker.topology.OutputSeal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Published output does not depend on the layout, the limits or the platform of a later replay. */
+class FinalityTest {
+    private static final String PAIRS = """
+        CREATE TABLE a (id bigint PRIMARY KEY, k bigint NOT NULL);
+        CREATE MATERIALIZED VIEW pairs AS
+            SELECT a.k % 2, count(*) FROM a JOIN a AS b ON a.k = b.k AND a.id + b.id <> -1 GROUP BY 1""";
+
+    /** One shard exceeds it with the rows of {@link #insertRows}, and each of two shards does not. */
+    private static final WorkerConfiguration LIMITED = TestCluster.WORKER.withDataflow(new DataflowOptions(
+            new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, 8_000), 32, SemanticsVersion.CURRENT));
+
+    private static final Map<List<Long>, Long> PAIR_ROWS = Map.of(List.of(0L, 5_000L), 1L, List.of(1L, 5_000L), 1L);
+    private static final CoordinatorConfiguration NO_CHECKPOINTS =
+            TestCluster.COORDINATOR.withCheckpointInterval(Duration.ofMinutes(5));
+
+    @Test
+    void keepsFailureInAnotherLayoutUntilTheViewIsRebuilt() {
+        try (TestCluster cluster = new TestCluster(1, 2, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            long startTimestamp = cluster.getClient().getPublishedTimestamp();
+            insertRows(cluster);
+            List<ViewError> errors = cluster.getClient().getPublished().errors();
+            assertThat(errors)
+                    .singleElement()
+                    .extracting(ViewError::getMessage)
+                    .asString()
+                    .contains("max_join_rows=8000");
+            List<String> published = summarizeHistory(cluster, startTimestamp);
+
+            cluster.addWorker(LIMITED);
+            cluster.addWorker(LIMITED);
+            cluster.waitUntil(status -> status.groupCount() == 2);
+            cluster.runForSeconds(2);
+            assertThat(summarizeHistory(cluster, startTimestamp)).containsSequence(published);
+            assertThat(cluster.getStatus().views())
+                    .anyMatch(view -> view.name().equals("pairs") && view.suspensionReason() != null);
+
+            cluster.changeCatalog("REFRESH MATERIALIZED VIEW pairs");
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+            assertThat(cluster.waitFor(cluster.getClient().scanPairs("pairs"))).isEqualTo(PAIR_ROWS);
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(1_000);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void keepsViewThatOneReplicaCanCompute() {
+        try (TestCluster cluster = new TestCluster(2, 2)) {
+            SimulatedNode limited = cluster.getWorkers().getFirst();
+            cluster.restartWorker(limited, LIMITED);
+            cluster.waitForState(limited, WorkerClusterStatus.State.SERVING);
+            cluster.changeCatalog(PAIRS);
+            insertRows(cluster);
+            cluster.waitForState(limited, WorkerClusterStatus.State.SERVING);
+
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+            assertThat(cluster.waitFor(cluster.getClient().scanPairs("pairs"))).isEqualTo(PAIR_ROWS);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void activatesViewAtThePublishedTimestampWithAnyShardCount() {
+        try (TestCluster cluster = new TestCluster(3, 3, LIMITED, NO_CHECKPOINTS.withReplicaCount(1))) {
+            long startTimestamp = cluster.getClient().getPublishedTimestamp();
+            cluster.changeCatalog("CREATE TABLE a (id bigint PRIMARY KEY, k bigint NOT NULL)");
+            insertRows(cluster);
+            cluster.changeCatalog("CREATE MATERIALIZED VIEW ranked AS SELECT id, rank() OVER (ORDER BY k) FROM a");
+            cluster.runForSeconds(1);
+            List<String> published = summarizeHistory(cluster, startTimestamp);
+
+            cluster.getWorkers().getFirst().kill();
+            cluster.waitUntil(status -> status.groupCount() == 2 && status.isServing());
+            cluster.verifyResults();
+            assertThat(summarizeHistory(cluster, startTimestamp)).containsSequence(published);
+        }
+    }
+
+    @Test
+    void discardsCursorsIfAReplayContradictsTheSeal() {
+        try (TestCluster cluster = new TestCluster(4, 4, TestCluster.WORKER, NO_CHECKPOINTS)) {
+            List<Long> discardedTimestamps = new ArrayList<>();
+            WorkerClient workers = cluster.getClient().getWorkers();
+            workers.setDiscardListener(discardedTimestamps::add);
+            CompletedTimestamp published = cluster.getClient().getPublished();
+            OutputChecksum other = new OutputChecksum(
+                    published.checksum().scope(), published.checksum().sum() + 1);
+            long generation =
+                    cluster.getGenerations(cluster.getWorkers().getFirst()).getFirst();
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+            // The history's first timestamp from there on has the checksum that is compared.
+            cluster.waitFor(workers.getCoordinator()
+                    .getTopology(0, new OutputSeal(generation, published.timestamp() + 1_500, other, 0)));
+            cluster.runForSeconds(2);
+            cluster.getWorkers().forEach(SimulatedNode::start);
+
+            cluster.simulation.runUntil(
+                    () -> cluster.getClient().getPublishedTimestamp() > published.timestamp() + 1_500,
+                    TestCluster.TIMEOUT);
+            assertThat(discardedTimestamps).singleElement().matches(timestamp -> timestamp > published.timestamp());
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void suspendsOnlyTheViewsThatAnotherPlatformAffects() {
+        try (TestCluster cluster = new TestCluster(5, 2)) {
+            cluster.changeCatalog("""
+        CREATE TABLE events (id bigint PRIMARY KEY, at timestamptz);
+        CREATE MATERIALIZED VIEW local_times AS SELECT id, at AT TIME ZONE 'Europe/Rome' FROM events""");
+            WorkerConfiguration upgraded = TestCluster.WORKER.withDataflow(new DataflowOptions(
+                    ResourceLimits.SUPERVISED, 32, new SemanticsVersion(SemanticsVersion.CURRENT.revision(), "other")));
+            for (SimulatedNode worker : cluster.getWorkers()) {
+                cluster.restartWorker(worker, upgraded);
+                cluster.waitForState(worker, WorkerClusterStatus.State.SERVING);
+                cluster.runForSeconds(1);
+                assertThat(cluster.getClient().getPublished().errors())
+                        .singleElement()
+                        .matches(error -> error.viewId() == cluster.getClient().getViewId("local_times")
+                                && error.failure().isOutdated());
+                assertThat(cluster.getStatus().isUpgrading())
+                        .isEqualTo(worker.equals(cluster.getWorkers().getFirst()));
+            }
+
+            cluster.changeCatalog("REFRESH MATERIALIZED VIEW local_times");
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+            cluster.verifyResults();
+        }
+    }
+
+    private static void insertRows(TestCluster cluster) {
+        cluster.waitFor(cluster.getClient().submitChanges((catalog, builder) -> {
+            for (int id = 0; id < 1_000; id++) {
+                builder.addChange(ChangeShape.forInsert(catalog.getTable("a").definition()), id, id % 100);
+            }
+        }));
+        cluster.runForSeconds(1);
+    }
+
+    private static List<String> summarizeHistory(TestCluster cluster, long afterTimestamp) {
+        return cluster
+                .waitFor(cluster.getClient().getWorkers().readHistory(ViewSelection.EMPTY, afterTimestamp, 16 << 20))
+                .stream()
+                .map(output -> "%d %d %s %s"
+                        .formatted(
+                                output.timestamp(),
+                                output.activeCatalogVersion(),
+                                ViewError.listFailures(output.errors()),
+                                output.checksum()))
+                .toList();
+    }
+}
