@@ -23,8 +23,8 @@ public final class Waiter {
     /** A statement that computes for less than this never waits for the {@link CpuQuota}. */
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
-    /** A longer time between two checks was mostly spent blocked, such as on the client's socket. */
-    private static final long MAX_CHECK_INTERVAL_NANOS = 10_000_000;
+    /** A longer time between two checks was mostly spent blocked or in a garbage collection. */
+    private static final long MAX_CHECK_INTERVAL_NANOS = 100_000_000;
 
     private static final int STATEMENTS_PER_YIELD = 32;
 
@@ -78,6 +78,8 @@ public final class Waiter {
      * @param memoryCheck gets the bytes charged as retained so far, at each check
      */
     public <T> T runComputation(Supplier<T> computation, LongConsumer memoryCheck) {
+        // Between computations the thread encodes results, but may also have waited for its socket.
+        addElapsedTime(TIME_SLICE_NANOS / 2);
         WorkBudget budget = new WorkBudget(() -> {
             memoryCheck.accept(WorkBudget.getCurrentRetainedBytes());
             checkProgress();
@@ -159,15 +161,19 @@ public final class Waiter {
     private void checkProgress() {
         try {
             checkCanceled();
-            long nowNanos = System.nanoTime();
-            sliceNanos += Math.min(nowNanos - lastCheckNanos, MAX_CHECK_INTERVAL_NANOS);
-            lastCheckNanos = nowNanos;
+            addElapsedTime(MAX_CHECK_INTERVAL_NANOS);
             if (sliceNanos >= TIME_SLICE_NANOS) {
                 finishSlice();
             }
         } catch (LockstepException reason) {
             throw new AbortedException(reason);
         }
+    }
+
+    private void addElapsedTime(long maxNanos) {
+        long nowNanos = System.nanoTime();
+        sliceNanos += Math.min(nowNanos - lastCheckNanos, maxNanos);
+        lastCheckNanos = nowNanos;
     }
 
     /** Gives up the carrier thread, which the scheduler of virtual threads never takes back by itself. */

@@ -170,6 +170,7 @@ final class IsolatedFeed implements FeedSink, FeedService.Feed {
     private void deliverEvent(FeedEvent event) {
         while (!sink.isWritable()) {
             resumeSignal.acquireUninterruptibly();
+            waiter.beginStatement(0);
             waiter.checkCanceled();
         }
         List<FeedEvent.Part> parts = new ArrayList<>();

@@ -46,6 +46,7 @@ public final class ClientChannel {
     private QueryMemory.@Nullable Reservation reservation;
     private long incomingBytes;
     private long currentMessageBytes;
+    private long reservedBytes;
 
     ClientChannel(Channel channel) {
         this.channel = channel;
@@ -54,7 +55,7 @@ public final class ClientChannel {
 
     /** Returns the next message other than Terminate. */
     public FrontendMessage readMessage() {
-        setCurrentMessageBytes(0);
+        releaseCurrentMessage();
         FrontendMessage message = Uninterruptibles.takeUninterruptibly(messages);
         if (message.getType() == TERMINATE.getType()) {
             throw new ClosedException();
@@ -63,7 +64,7 @@ public final class ClientChannel {
         if (previousBytes > MAX_QUEUED_BYTES && previousBytes - getCostBytes(message) <= MAX_QUEUED_BYTES) {
             channel.eventLoop().execute(this::updateAutoRead);
         }
-        setCurrentMessageBytes(getCostBytes(message));
+        currentMessageBytes = message.getSizeBytes();
         return message;
     }
 
@@ -115,18 +116,18 @@ public final class ClientChannel {
     /** Counts the connection and its input in {@code newReservation}, until {@link #close}. */
     public synchronized void setReservation(QueryMemory.Reservation newReservation) {
         reservation = newReservation;
-        updateReservation();
+        setReservedBytes(reservedBytes);
     }
 
     /** Reserves memory for the message that is arriving, or throws a {@link LockstepException}. */
     synchronized void reserveIncomingBytes(long sizeBytes) {
+        setReservedBytes(reservedBytes - incomingBytes + sizeBytes);
         incomingBytes = sizeBytes;
-        updateReservation();
     }
 
-    private synchronized void setCurrentMessageBytes(long sizeBytes) {
-        currentMessageBytes = sizeBytes;
-        updateReservation();
+    private synchronized void releaseCurrentMessage() {
+        setReservedBytes(reservedBytes - currentMessageBytes);
+        currentMessageBytes = 0;
     }
 
     private synchronized void releaseReservation() {
@@ -137,13 +138,12 @@ public final class ClientChannel {
     }
 
     /** Small messages leave the size unchanged, and so take no shared lock. */
-    private void updateReservation() {
+    private void setReservedBytes(long sizeBytes) {
         try {
             if (reservation != null) {
-                reservation.resize(Math.max(
-                        CONNECTION_BYTES,
-                        COPIES_PER_MESSAGE * (incomingBytes + queuedBytes.get() + currentMessageBytes)));
+                reservation.resize(Math.max(CONNECTION_BYTES, COPIES_PER_MESSAGE * sizeBytes));
             }
+            reservedBytes = sizeBytes;
         } catch (AbortedException refusal) {
             throw refusal.getReason();
         }
@@ -166,6 +166,6 @@ public final class ClientChannel {
     }
 
     private static long getCostBytes(FrontendMessage message) {
-        return (long) message.getBody().length + MESSAGE_OVERHEAD_BYTES;
+        return (long) message.getSizeBytes() + MESSAGE_OVERHEAD_BYTES;
     }
 }

@@ -35,6 +35,9 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
     private @Nullable ClientChannel client;
     private boolean isClosing;
 
+    /** The rest of a message for which there was no memory. */
+    private long discardedBytes;
+
     public FrontendDecoder(@Nullable SslContext sslContext, SessionAcceptor acceptor) {
         this.sslContext = sslContext;
         this.acceptor = acceptor;
@@ -81,6 +84,9 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
     }
 
     private @Nullable FrontendMessage readMessage(ByteBuf input) {
+        int skippedBytes = (int) Math.min(discardedBytes, input.readableBytes());
+        input.skipBytes(skippedBytes);
+        discardedBytes -= skippedBytes;
         int typeBytes = client == null ? 0 : 1;
         if (input.readableBytes() < typeBytes + Integer.BYTES) {
             return null;
@@ -91,8 +97,13 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
             throw FrontendMessage.createViolation(
                     "message length=%d is outside the limit of %d bytes".formatted(bodyBytes, limit));
         }
-        if (client != null) {
-            client.reserveIncomingBytes(bodyBytes);
+        try {
+            if (client != null) {
+                client.reserveIncomingBytes(bodyBytes);
+            }
+        } catch (LockstepException refusal) {
+            discardedBytes = Integer.BYTES + bodyBytes;
+            return FrontendMessage.createRefused((char) input.readUnsignedByte(), refusal);
         }
         if (input.readableBytes() < typeBytes + Integer.BYTES + bodyBytes) {
             return null;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One message from the client. The read methods consume the body in order and reject one that is too short. */
 public final class FrontendMessage {
@@ -18,14 +19,26 @@ public final class FrontendMessage {
 
     private final char type;
     private final ByteBuffer body;
+    private @Nullable LockstepException refusal;
 
     FrontendMessage(char type, byte[] body) {
         this.type = type;
         this.body = ByteBuffer.wrap(body);
     }
 
+    /** Returns a message whose body was discarded, and whose read methods throw {@code refusal}. */
+    static FrontendMessage createRefused(char type, LockstepException refusal) {
+        FrontendMessage message = new FrontendMessage(type, new byte[0]);
+        message.refusal = refusal;
+        return message;
+    }
+
     public static LockstepException createViolation(String description) {
         return new LockstepException(ErrorCode.PROTOCOL_VIOLATION, description);
+    }
+
+    int getSizeBytes() {
+        return body.limit();
     }
 
     public char getType() {
@@ -34,7 +47,7 @@ public final class FrontendMessage {
 
     /** Returns the whole body, whatever has been read. */
     public byte[] getBody() {
-        return body.array();
+        return require(0).array();
     }
 
     public char readChar() {
@@ -88,6 +101,9 @@ public final class FrontendMessage {
     }
 
     private ByteBuffer require(int byteCount) {
+        if (refusal != null) {
+            throw refusal;
+        }
         if (byteCount < 0 || byteCount > body.remaining()) {
             throw createViolation("message type=0x%02x of %d bytes is truncated".formatted((int) type, body.limit()));
         }

@@ -11,6 +11,9 @@ public final class CpuQuota {
     /** A user without a charge for this long no longer counts as active. */
     private static final long IDLE_NANOS = 20_000_000;
 
+    /** Statements that are canceled while they sleep leave their charges behind, which must not add up without end. */
+    private static final long MAX_SLEEP_NANOS = 5_000_000_000L;
+
     private final double coreCount;
 
     /** For each active user, the time at which its charges are paid. */
@@ -26,7 +29,8 @@ public final class CpuQuota {
     public synchronized long chargeSlice(String userName, long sliceNanos, long nowNanos) {
         paidNanosByUser.values().removeIf(paidNanos -> nowNanos - paidNanos > IDLE_NANOS);
         long startNanos = paidNanosByUser.merge(userName, nowNanos - sliceNanos, Math::max);
-        long paidNanos = startNanos + (long) (sliceNanos * paidNanosByUser.size() / coreCount);
+        long paidNanos = Math.min(
+                nowNanos + MAX_SLEEP_NANOS, startNanos + (long) (sliceNanos * paidNanosByUser.size() / coreCount));
         paidNanosByUser.put(userName, paidNanos);
         chargedNanos += sliceNanos;
         return Math.max(0, paidNanos - nowNanos);

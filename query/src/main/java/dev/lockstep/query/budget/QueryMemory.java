@@ -6,13 +6,14 @@ import dev.lockstep.core.LockstepException;
 import java.lang.ref.Cleaner;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that all statements, open results and session objects of one process share, so that a large one fails instead
  * of the process. One user may take three quarters of it. Small reservations have a further eighth, so that large ones never
- * exclude them. Thread-safe.
+ * exclude them. The largest has a further sixteenth, so that one of several growing queries finishes. Thread-safe.
  */
 public final class QueryMemory {
     private static final long MAX_SMALL_RESERVATION_BYTES = 256 << 10;
@@ -21,6 +22,10 @@ public final class QueryMemory {
     private final String name;
     private final long userLimitBytes;
     private final Map<String, Long> usedBytesByUser = new HashMap<>();
+
+    /** The number of large reservations of each size. */
+    private final TreeMap<Long, Integer> largeSizes = new TreeMap<>();
+
     private long usedBytes;
     private long refusalCount;
 
@@ -92,16 +97,26 @@ public final class QueryMemory {
     private synchronized void updateShare(String userName, AtomicLong share, long newSizeBytes) {
         long addedBytes = newSizeBytes - share.get();
         long userBytes = usedBytesByUser.getOrDefault(userName, 0L) + addedBytes;
-        int eighths = newSizeBytes <= MAX_SMALL_RESERVATION_BYTES ? 9 : 8;
+        int sixteenths = newSizeBytes <= MAX_SMALL_RESERVATION_BYTES
+                ? 18
+                : (largeSizes.higherKey(newSizeBytes) == null ? 17 : 16);
         if (addedBytes > 0
-                && (userBytes > userLimitBytes / 8 * eighths
-                        || usedBytes + addedBytes > getLimitBytes() / 8 * eighths)) {
+                && (userBytes > userLimitBytes / 16 * sixteenths
+                        || usedBytes + addedBytes > getLimitBytes() / 16 * sixteenths
+                        || newSizeBytes > userLimitBytes)) {
             refusalCount++;
             throw new AbortedException(createRefusal(userName, newSizeBytes, userBytes - newSizeBytes));
         }
-        share.set(newSizeBytes);
+        countLargeSize(share.getAndSet(newSizeBytes), -1);
+        countLargeSize(newSizeBytes, 1);
         usedBytes += addedBytes;
         usedBytesByUser.compute(userName, (_, _) -> userBytes == 0 ? null : userBytes);
+    }
+
+    private void countLargeSize(long sizeBytes, int addedCount) {
+        if (sizeBytes > MAX_SMALL_RESERVATION_BYTES) {
+            largeSizes.merge(sizeBytes, addedCount, (count, added) -> count + added == 0 ? null : count + added);
+        }
     }
 
     private LockstepException createRefusal(String userName, long sizeBytes, long otherBytes) {
