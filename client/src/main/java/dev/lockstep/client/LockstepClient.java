@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ public final class LockstepClient implements AutoCloseable {
     private final Connector connector;
     private final RequestChannels requests;
     private final Duration requestTimeout;
-    private final LongAccumulator highestTimestamp = new LongAccumulator(Math::max, 0);
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(
@@ -61,7 +59,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Returns the highest timestamp of any commit, read or event that this client has seen. */
     public long getHighestTimestamp() {
-        return highestTimestamp.get();
+        return connector.getHistory().getHighestTimestamp();
     }
 
     /** Runs statements that are separated by semicolons. They are never repeated: see {@code OUTCOME_UNKNOWN}. */
@@ -119,7 +117,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Starts a feed on a connection of its own, and returns at once. */
     public Subscription subscribe(SubscriptionRequest request, SubscriptionListener listener) {
-        return Subscription.start(connector, request, listener, highestTimestamp::accumulate);
+        return Subscription.start(connector, request, listener, connector.getHistory()::recordTimestamp);
     }
 
     /** Closes all connections. Unacknowledged commits fail with {@code OUTCOME_UNKNOWN}, so close producers first. */
@@ -129,13 +127,13 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     private Producer startProducer(String producerId, long firstSequence, boolean isReplaying) {
-        return new Producer(
-                new ProducerChannel(connector, producerId, firstSequence, isReplaying, highestTimestamp::accumulate));
+        return new Producer(new ProducerChannel(
+                connector, producerId, firstSequence, isReplaying, connector.getHistory()::recordTimestamp));
     }
 
     private QueryResult toQueryResult(RequestChannel.Reply reply) {
         Message.ResultEnd end = (Message.ResultEnd) reply.message();
-        highestTimestamp.accumulate(end.timestamp());
+        connector.getHistory().recordReadTimestamp(end.timestamp());
         return new QueryResult(
                 end.timestamp(),
                 IntStream.range(0, end.schemas().size())

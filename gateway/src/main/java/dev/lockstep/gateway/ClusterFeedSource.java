@@ -5,6 +5,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.gateway.feed.FeedSource;
 import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.gateway.read.ScanRouter;
@@ -26,7 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the feeds' reads on the event loop. */
 record ClusterFeedSource(
-        Environment environment, CatalogCache catalogs, ViewStates viewStates, WorkerClient workers, ScanRouter router)
+        Environment environment,
+        CatalogCache catalogs,
+        ViewStates viewStates,
+        CursorValidator cursors,
+        WorkerClient workers,
+        ScanRouter router)
         implements FeedSource {
     @Override
     public void setLiveSelection(long version, ViewSelection selection) {
@@ -43,6 +49,11 @@ record ClusterFeedSource(
             ViewSelection selection, long afterTimestamp, int maxBytes) {
         return EventLoopCalls.callOnEventLoop(
                 environment, () -> workers.readHistory(selection, afterTimestamp, maxBytes));
+    }
+
+    @Override
+    public CompletableFuture<Void> checkCursor(long cursor) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> cursors.checkCursor(cursor));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.SqlTransactionWriter;
 import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.gateway.read.ClusterScan;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.Publisher;
 import dev.lockstep.gateway.read.ScanRouter;
@@ -28,11 +29,13 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.read.PointQueries;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -53,10 +56,12 @@ public final class Gateway implements Backend {
     private static final long MAX_HEALTHY_STALL_MILLIS = 2000;
 
     private final Environment environment;
+    private final SequencerClient sequencer;
     private final WorkerClient workers;
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final ViewStates viewStates;
+    private final CursorValidator cursors;
     private final ScanRouter scanRouter;
     private final SnapshotChooser snapshots;
     private final IngestService ingest;
@@ -68,14 +73,17 @@ public final class Gateway implements Backend {
     /** Starts the gateway. If the cluster is new, it creates the superuser with initialPassword. */
     public Gateway(Environment environment, SequencerClient sequencer, WorkerClient workers, String initialPassword) {
         this.environment = environment;
+        this.sequencer = sequencer;
         this.workers = workers;
         catalogs = new CatalogCache(environment, sequencer, this::applyCatalog);
         timeline = new Timeline(environment);
         viewStates = new ViewStates(catalogs, timeline, workers);
+        cursors = new CursorValidator(timeline, viewStates);
         scanRouter = new ScanRouter(workers, timeline);
-        snapshots = new SnapshotChooser(environment, catalogs, timeline);
+        snapshots = new SnapshotChooser(environment, sequencer::getHistory, catalogs, timeline);
         ingest = new IngestService(environment, sequencer, catalogs);
-        feeds = new FeedHub(environment, new ClusterFeedSource(environment, catalogs, viewStates, workers, scanRouter));
+        feeds = new FeedHub(
+                environment, new ClusterFeedSource(environment, catalogs, viewStates, cursors, workers, scanRouter));
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
         workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
@@ -97,6 +105,27 @@ public final class Gateway implements Backend {
 
     public StatusReporter getStatusReporter() {
         return statusReporter;
+    }
+
+    /** Returns the cluster's random id, which restarts and restores keep. */
+    public CompletableFuture<String> fetchClusterId() {
+        return fetchCatalog()
+                .thenApply(_ -> HexFormat.of().toHexDigits(getHistory().clusterId()));
+    }
+
+    /** Returns the cluster's history as of the last strict read or later. */
+    public ClusterHistory getHistory() {
+        return sequencer.getHistory();
+    }
+
+    /** Returns the newest timestamp that this gateway has read strictly or published. */
+    public long getSeenTimestamp() {
+        return Math.max(sequencer.getSeenTimestamp(), getPublishedTimestamp());
+    }
+
+    /** Returns a strict timestamp with its catalog, without waiting for the workers. */
+    public CompletableFuture<Snapshot> fetchStrictSnapshot() {
+        return EventLoopCalls.callOnEventLoop(environment, catalogs::acquireStrictSnapshot);
     }
 
     /** Returns the newest timestamp that every worker group has completed, or 0. */
@@ -128,8 +157,7 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Catalog> fetchCatalog() {
-        return EventLoopCalls.callOnEventLoop(environment, catalogs::acquireStrictSnapshot)
-                .thenApply(Snapshot::catalog);
+        return fetchStrictSnapshot().thenApply(Snapshot::catalog);
     }
 
     @Override
@@ -182,6 +210,7 @@ public final class Gateway implements Backend {
     }
 
     private void publishTimestamp(CompletedTimestamp completed) {
+        cursors.addTimestamp(completed);
         feeds.publishTimestamp(completed);
         timeline.publishTimestamp(completed);
         catalogs.releaseVersions(completed.timestamp());

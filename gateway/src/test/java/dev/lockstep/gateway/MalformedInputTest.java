@@ -129,10 +129,10 @@ class MalformedInputTest {
                 .contains("exceeds the limit");
         assertThat(exchangeBytes(port, encodeFrame(new Message.Execute(1, "DROP TABLE " + table))))
                 .contains("must authenticate first");
-        assertThat(exchangeBytes(port, encodeFrame(new Message.Hello(99, "a", ""))))
+        assertThat(exchangeBytes(port, encodeFrame(new Message.Hello(99, "a", "", new Message.Position(0, 0, 0)))))
                 .contains("protocolVersion=99");
-        byte[] hello =
-                encodeFrame(new Message.Hello(Message.PROTOCOL_VERSION, Gateway.SUPERUSER_NAME, "n,,n=*,r=abcdef"));
+        byte[] hello = encodeFrame(new Message.Hello(
+                Message.PROTOCOL_VERSION, Gateway.SUPERUSER_NAME, "n,,n=*,r=abcdef", new Message.Position(0, 0, 0)));
         for (int count = 0; count < MUTATION_COUNT; count++) {
             assertThat(exchangeBytes(port, mutateBytes(hello))).doesNotContain("Exception");
         }

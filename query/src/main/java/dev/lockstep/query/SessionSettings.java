@@ -146,10 +146,8 @@ public final class SessionSettings {
                     "max_staleness requires min_timestamp: SET it to the highest timestamp that this client has seen,"
                             + " or to 0 if it has seen none");
         }
-        return new ReadOptions(
-                null,
-                isStrict ? null : parseMillis(maxStaleness),
-                Math.max(seenTimestamp, hasMinTimestamp ? Long.parseLong(minTimestamp) : 0));
+        return new ReadOptions(null, isStrict ? null : parseMillis(maxStaleness), seenTimestamp)
+                .withRequestedMinTimestamp(hasMinTimestamp ? Long.parseLong(minTimestamp) : 0);
     }
 
     private void storeValue(Map<String, String> target, String name, @Nullable String requestedValue) {

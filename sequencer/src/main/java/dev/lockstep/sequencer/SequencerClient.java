@@ -53,7 +53,7 @@ public final class SequencerClient {
     private Progress progress = Progress.INITIAL;
     private Duration batchInterval = Duration.ZERO;
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
-    private long seenTimestamp;
+    private volatile long seenTimestamp;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
     /** Joins the cluster as {@code descriptor}. {@code seeds} holds the address of at least one live sequencer. */
@@ -87,6 +87,11 @@ public final class SequencerClient {
     /** Returns the cluster's history as of the last strict read or heartbeat. Thread-safe. */
     public ClusterHistory getHistory() {
         return history;
+    }
+
+    /** Returns the newest timestamp of a strict read or heartbeat. Thread-safe. */
+    public long getSeenTimestamp() {
+        return seenTimestamp;
     }
 
     /** Sets the source of {@link SequencerProtocol.LeaderProbe#blobUptimeMillis}. */

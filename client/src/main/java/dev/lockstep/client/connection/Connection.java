@@ -135,6 +135,7 @@ public final class Connection {
         private final InetSocketAddress gateway;
         private ScramClient.@Nullable Exchange authentication = connector.startAuthentication();
         private @Nullable Channel channel;
+        private boolean isGatewayVerified;
 
         Attempt(InetSocketAddress gateway) {
             this.gateway = gateway;
@@ -145,7 +146,8 @@ public final class Connection {
             channel = connected.channel();
             connected.addListener(result -> {
                 if (result.isSuccess()) {
-                    writeMessage(requireNonNull(authentication).createHello());
+                    writeMessage(requireNonNull(authentication)
+                            .createHello(connector.getHistory().getPosition()));
                 } else {
                     fail(Sockets.toLockstepException(result.cause()));
                 }
@@ -169,6 +171,8 @@ public final class Connection {
                 fail(failure.toException());
             } else if (message instanceof Message.Heartbeat heartbeat) {
                 checkStall(heartbeat.stallMillis());
+            } else if (message instanceof Message.Position position && isGatewayVerified) {
+                handlePosition(position);
             } else if (authentication == null) {
                 handler.handleMessage(message);
             } else {
@@ -182,8 +186,16 @@ public final class Connection {
             }
             String reply = exchange.handleServerMessage(step.scramMessage());
             if (reply != null) {
+
                 writeMessage(new Message.Authentication(reply));
             } else {
+                isGatewayVerified = true;
+            }
+        }
+
+        private void handlePosition(Message.Position position) {
+            connector.getHistory().recordPosition(position);
+            if (authentication != null) {
                 authentication = null;
                 setReading(isReading);
                 handler.handleOpen();

@@ -2,6 +2,7 @@ package dev.lockstep.client.connection;
 
 import dev.lockstep.client.protocol.FrameDecoder;
 import dev.lockstep.client.protocol.Sockets;
+import dev.lockstep.client.session.SeenHistory;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import io.netty.bootstrap.Bootstrap;
@@ -40,6 +41,7 @@ public final class Connector implements AutoCloseable {
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private final Map<InetSocketAddress, Long> failureNanosByGateway = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
+    private final SeenHistory history = new SeenHistory();
     private boolean isClosed;
 
     public Connector(
@@ -56,6 +58,10 @@ public final class Connector implements AutoCloseable {
 
     public EventLoop selectEventLoop() {
         return eventLoops.next();
+    }
+
+    public SeenHistory getHistory() {
+        return history;
     }
 
     int getGatewayCount() {

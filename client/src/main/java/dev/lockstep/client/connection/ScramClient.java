@@ -58,8 +58,8 @@ final class ScramClient {
                 new ClientFirstMessage("*", ScramFunctions.nonce(NONCE_LENGTH, random));
         private byte @Nullable [] expectedSignature;
 
-        Message.Hello createHello() {
-            return new Message.Hello(Message.PROTOCOL_VERSION, userName, firstMessage.toString());
+        Message.Hello createHello(Message.Position seen) {
+            return new Message.Hello(Message.PROTOCOL_VERSION, userName, firstMessage.toString(), seen);
         }
 
         /** Returns the reply to a server message, or null once the server has proved that it knows the credentials. */

@@ -17,8 +17,14 @@ public sealed interface Message {
     /** The request id of a {@link Failure} that ends the whole connection. */
     long CONNECTION_REQUEST_ID = 0;
 
-    /** Client: opens the connection with SCRAM's client-first message. */
-    record Hello(int protocolVersion, String userName, String scramMessage) implements Message {}
+    /** Client: opens the connection with SCRAM's client-first message and what it has seen so far. */
+    record Hello(int protocolVersion, String userName, String scramMessage, Position seen) implements Message {}
+
+    /**
+     * The newest point of a cluster's history that the sender has seen; all zero for a new client. A gateway's first one
+     * follows the authentication if its history includes the client's, and opens the connection.
+     */
+    record Position(long clusterId, long epochId, long timestamp) implements Message {}
 
     /** Both directions: SCRAM's server-first, client-final and server-final messages. */
     record Authentication(String scramMessage) implements Message {}

@@ -32,6 +32,7 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
@@ -88,10 +89,12 @@ public final class MessageCodec {
         registerType(
                 1,
                 Hello.class,
-                (message, out) -> out.writeVarint(message.protocolVersion())
-                        .writeString(message.userName())
-                        .writeString(message.scramMessage()),
-                in -> new Hello(in.readVarintAsInt(), in.readString(), in.readString()));
+                (message, out) -> writePosition(
+                        message.seen(),
+                        out.writeVarint(message.protocolVersion())
+                                .writeString(message.userName())
+                                .writeString(message.scramMessage())),
+                MessageCodec::readHello);
         registerType(
                 2,
                 Authentication.class,
@@ -109,6 +112,7 @@ public final class MessageCodec {
                         .writeVarint(message.code().getId())
                         .writeString(message.message()),
                 in -> new Failure(in.readVarint(), ErrorCode.fromId(in.readVarintAsInt()), in.readString()));
+        registerType(5, Message.Position.class, MessageCodec::writePosition, MessageCodec::readPosition);
     }
 
     private static void registerRequestTypes() {
@@ -206,6 +210,26 @@ public final class MessageCodec {
                 (message, out) -> writeSchemas(message.schemas(), out),
                 in -> new FeedStart(readSchemas(in)));
         registerType(32, FeedPage.class, MessageCodec::writeFeedPage, MessageCodec::readFeedPage);
+    }
+
+    private static Hello readHello(ByteReader reader) {
+        int protocolVersion = reader.readVarintAsInt();
+        if (protocolVersion != Message.PROTOCOL_VERSION) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED,
+                    "protocolVersion=%d is not the supported %d; use the Java client of the cluster's release",
+                    protocolVersion,
+                    Message.PROTOCOL_VERSION);
+        }
+        return new Hello(protocolVersion, reader.readString(), reader.readString(), readPosition(reader));
+    }
+
+    private static void writePosition(Message.Position position, ByteWriter writer) {
+        writer.writeLong(position.clusterId()).writeLong(position.epochId()).writeVarint(position.timestamp());
+    }
+
+    private static Message.Position readPosition(ByteReader reader) {
+        return new Message.Position(reader.readLong(), reader.readLong(), reader.readVarint());
     }
 
     private static void writeQuery(Query query, ByteWriter writer) {

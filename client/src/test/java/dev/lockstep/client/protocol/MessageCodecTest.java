@@ -19,9 +19,10 @@ class MessageCodecTest {
     private static final List<Column> COLUMNS = List.of(new Column("amount", DataType.numeric(18, 2), true));
     private static final Message.EncodedRows ROWS = new Message.EncodedRows(1, 2, new byte[] {3, 4});
     private static final List<Message> MESSAGES = List.of(
-            new Message.Hello(1, "user", "first"),
+            new Message.Hello(Message.PROTOCOL_VERSION, "user", "first", new Message.Position(0, 0, 0)),
             new Message.Authentication("proof"),
             new Message.Heartbeat(5),
+            new Message.Position(-1, 2, 3),
             new Message.Failure(1, ErrorCode.SEQUENCE_GAP, "gap"),
             new Message.DescribeTable(2, "accounts"),
             new Message.TableDescription(2, new TableDefinition(3, "accounts", COLUMNS, List.of(0))),

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of the binary protocol: authentication, heartbeats and dispatch. Confined to its event loop. */
@@ -53,6 +54,10 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     private State state = State.AWAITING_HELLO;
     private String userName = "";
     private @Nullable ScramExchange scram;
+
+    /** Runs after the authentication, so that only a user learns about the cluster's history. */
+    private @Nullable Supplier<Message.Position> positionCheck;
+
     private @Nullable ProducerSession producer;
     private @Nullable RequestSession requests;
     private int idleMillis;
@@ -169,18 +174,18 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private void authenticate(Message message) {
         if (state == State.AWAITING_HELLO && message instanceof Message.Hello hello) {
-            if (hello.protocolVersion() != Message.PROTOCOL_VERSION) {
-                throw LockstepException.format(
-                        ErrorCode.PROTOCOL_VIOLATION,
-                        "protocolVersion=%d is not the supported %d",
-                        hello.protocolVersion(),
-                        Message.PROTOCOL_VERSION);
-            }
+
             state = State.LOADING_CATALOG;
             userName = hello.userName();
-            fetchCatalog(catalog -> sendChallenge(catalog, hello));
+            runWhenDone(context.gateway().fetchStrictSnapshot(), strict -> {
+                positionCheck = () ->
+                        ClientPositions.checkPosition(context.gateway().getHistory(), strict.timestamp(), hello.seen());
+                sendChallenge(strict.catalog(), hello);
+            });
         } else if (state == State.AWAITING_PROOF && message instanceof Message.Authentication proof) {
             sendMessage(new Message.Authentication(requireNonNull(scram).createServerFinal(proof.scramMessage())));
+            sendMessage(requireNonNull(positionCheck).get());
+            positionCheck = null;
             scram = null;
             state = State.AUTHENTICATED;
             decoder.setMaxFrameBytes(MAX_FRAME_BYTES);

@@ -38,6 +38,7 @@ final class RequestSession {
 
     private final BinaryConnection connection;
     private final Gateway gateway;
+    private long positionTimestamp;
     /** By request id. Confined to the event loop. */
     private final Map<Long, SqlSession> runningSessions = new HashMap<>();
 
@@ -133,6 +134,7 @@ final class RequestSession {
                 .whenCompleteAsync(
                         (reply, failure) -> {
                             connection.context.requestPermits().release();
+                            sendPosition();
                             connection.sendMessage(
                                     failure == null
                                             ? reply
@@ -196,6 +198,15 @@ final class RequestSession {
                 BlockingWriter.writeAndWait(
                         connection.channel, FrameEncoder.encodeFrame(page, connection.channel.alloc()));
             }
+        }
+    }
+
+    /** Advances the client's position past whatever the next reply can show: rows, a table or a sequence number. */
+    private void sendPosition() {
+        long timestamp = gateway.getSeenTimestamp();
+        if (timestamp > positionTimestamp) {
+            positionTimestamp = timestamp;
+            connection.sendMessage(ClientPositions.createPosition(gateway.getHistory(), timestamp));
         }
     }
 

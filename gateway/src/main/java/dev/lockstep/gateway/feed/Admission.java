@@ -3,6 +3,7 @@ package dev.lockstep.gateway.feed;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -49,7 +50,10 @@ final class Admission {
             List<CompletableFuture<Optional<FeedEvent.ViewError>>> errors = IntStream.range(0, subscriber.views.size())
                     .mapToObj(viewIndex -> positionView(subscriber, viewIndex))
                     .toList();
-            return Futures.collectAll(errors)
+            return (afterTimestamp == null
+                            ? CompletableFuture.completedFuture(null)
+                            : source.checkCursor(afterTimestamp))
+                    .thenCompose(_ -> Futures.collectAll(errors))
                     .thenCompose(_ -> checkUnambiguous(subscriber, snapshot))
                     .thenCompose(_ -> checkRetention(subscriber, snapshot))
                     .thenApply(_ -> errors.stream()
@@ -77,13 +81,12 @@ final class Admission {
                     request.minIntervalMillis(),
                     MAX_INTERVAL_MILLIS);
         }
-        if (request.afterTimestamp() != null
-                && (request.afterTimestamp() < 0 || request.afterTimestamp() > snapshot.timestamp())) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_PARAMETER_VALUE,
-                    "cursor=%d is not in [0, %d], the timestamps so far",
-                    request.afterTimestamp(),
-                    snapshot.timestamp());
+        Long cursor = request.afterTimestamp();
+        if (cursor != null && cursor < 0) {
+            throw LockstepException.format(ErrorCode.INVALID_PARAMETER_VALUE, "cursor=%d is negative", cursor);
+        }
+        if (cursor != null && cursor > snapshot.timestamp()) {
+            throw CursorValidator.createForeignCursorError(cursor);
         }
         checkAccess(request, snapshot.catalog());
     }

@@ -22,6 +22,9 @@ public interface FeedSource {
     /** Returns consecutive timestamps after afterTimestamp, possibly none; fails with CURSOR_EXPIRED. */
     CompletableFuture<List<CompletedTimestamp>> readHistory(ViewSelection selection, long afterTimestamp, int maxBytes);
 
+    /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp of this history. */
+    CompletableFuture<Void> checkCursor(long cursor);
+
     /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
     CompletableFuture<ViewState> getViewState(int viewId, long timestamp);
 

@@ -20,6 +20,15 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     private static final long MAX_QUEUED_BYTES = 512 << 10;
     private static final long ITEM_OVERHEAD_BYTES = 1024;
 
+    /** Above this total of all connections, each reads only when its queue is empty. */
+    private static final long SHARED_PRESSURE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+    /** Above this total, a connection that queues more than a small request is closed. */
+    private static final long MAX_SHARED_BYTES = 3 * SHARED_PRESSURE_BYTES;
+
+    private static final long SMALL_REQUEST_BYTES = 8 << 10;
+    private static final AtomicLong SHARED_BYTES = new AtomicLong();
+
     sealed interface Item {}
 
     record Head(HttpRequest request) implements Item {}
@@ -31,7 +40,9 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Channel channel;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile long queuedBytes;
+    private volatile boolean isFull;
+    private volatile boolean isDiscarding;
     private Runnable inputEndListener = () -> {};
     private boolean hasInputEnded;
     private boolean hasEnded;
@@ -71,7 +82,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
             item = null;
         }
         hasEnded |= item == null || item instanceof End;
-        if (item != null && queuedBytes.getAndAdd(-getSizeBytes(item)) >= MAX_QUEUED_BYTES) {
+        if (item != null && addQueuedBytes(-getSizeBytes(item))) {
             channel.eventLoop().execute(this::updateReading);
         }
         return item == null ? new End() : item;
@@ -106,16 +117,40 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void addItem(Item item) {
-        queuedBytes.addAndGet(getSizeBytes(item));
-        items.add(item);
+        if (SHARED_BYTES.get() > MAX_SHARED_BYTES && queuedBytes > SMALL_REQUEST_BYTES && !(item instanceof End)) {
+            discardInput();
+            channel.close();
+        }
+        if (!isDiscarding || item instanceof End) {
+            addQueuedBytes(getSizeBytes(item));
+            items.add(item);
+        }
         if (item instanceof End) {
             handleInputEnd();
         }
         updateReading();
     }
 
+    /** Drops the queued input and all later input. */
+    synchronized void discardInput() {
+        addQueuedBytes(-queuedBytes);
+        isDiscarding = true;
+        items.clear();
+    }
+
+    /** Returns whether the change allows reading to resume. */
+    private synchronized boolean addQueuedBytes(long sizeBytes) {
+        if (isDiscarding) {
+            return false;
+        }
+        boolean wasFull = isFull;
+        queuedBytes += sizeBytes;
+        isFull = queuedBytes >= (SHARED_BYTES.addAndGet(sizeBytes) > SHARED_PRESSURE_BYTES ? 1 : MAX_QUEUED_BYTES);
+        return wasFull && !isFull;
+    }
+
     private void updateReading() {
-        channel.config().setAutoRead(queuedBytes.get() < MAX_QUEUED_BYTES);
+        channel.config().setAutoRead(!isFull);
     }
 
     private static long getSizeBytes(Item item) {

@@ -49,6 +49,7 @@ public final class HttpService implements PortProtocol {
                 exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
             }
+            inbox.discardInput();
             closeAfterWrites(channel);
         });
     }
@@ -76,6 +77,7 @@ public final class HttpService implements PortProtocol {
                 isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp));
             }
         } finally {
+            inbox.discardInput();
             closeAfterWrites(channel);
         }
     }

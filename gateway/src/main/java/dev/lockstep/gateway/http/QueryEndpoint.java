@@ -77,7 +77,8 @@ record QueryEndpoint(ConnectionContext context) {
                     "max_staleness_ms must not be negative, excludes as_of, and needs min_timestamp: the highest timestamp that the client has seen, or 0");
         }
         long minTimestamp = Objects.requireNonNullElse(request.minTimestamp(), 0L);
-        return new ReadOptions(request.asOf(), maxStalenessMillis, Math.max(minTimestamp, seenTimestamp));
+        return new ReadOptions(request.asOf(), maxStalenessMillis, seenTimestamp)
+                .withRequestedMinTimestamp(minTimestamp);
     }
 
     private void runSession(

@@ -4,11 +4,13 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,11 @@ public final class SnapshotChooser {
 
     private static final long MAX_PROBE_AGE_MILLIS = 10_000;
 
+    /** A min_timestamp below this, which is in the year 2001, is a placeholder such as 0 and no cluster's timestamp. */
+    private static final long MIN_REAL_TIMESTAMP = 1_000_000_000_000L;
+
     private final Environment environment;
+    private final Supplier<ClusterHistory> history;
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final TimestampAges ages = new TimestampAges();
@@ -37,8 +43,10 @@ public final class SnapshotChooser {
     private CompletableFuture<Void> gatherEnd = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Snapshot> gatheredReads;
 
-    public SnapshotChooser(Environment environment, CatalogCache catalogs, Timeline timeline) {
+    public SnapshotChooser(
+            Environment environment, Supplier<ClusterHistory> history, CatalogCache catalogs, Timeline timeline) {
         this.environment = environment;
+        this.history = history;
         this.catalogs = catalogs;
         this.timeline = timeline;
         environment.getScheduler().scheduleRepeating(PROBE_INTERVAL, this::sendProbe);
@@ -61,6 +69,22 @@ public final class SnapshotChooser {
     }
 
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        long minTimestamp = options.requestedMinTimestamp();
+        if (minTimestamp < MIN_REAL_TIMESTAMP) {
+            return chooseSnapshot(options);
+        }
+        return chooseSnapshot(options).thenApply(snapshot -> {
+            if (history.get().isForeign(minTimestamp)) {
+                throw LockstepException.format(
+                        ErrorCode.HISTORY_MISMATCH,
+                        "min_timestamp=%d is from a time when this cluster did not run, so from another cluster or a history that a restore has discarded",
+                        minTimestamp);
+            }
+            return snapshot;
+        });
+    }
+
+    private CompletableFuture<Snapshot> chooseSnapshot(ReadOptions options) {
         if (options.asOfTimestamp() != null) {
             return acquireEarlier(options.asOfTimestamp());
         }

@@ -135,7 +135,8 @@ public final class ViewStates {
         });
     }
 
-    private CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp, int maxBytes) {
+    /** Reads at least one timestamp from history, without its rows. */
+    CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp, int maxBytes) {
         return workers.readHistory(ViewSelection.EMPTY, afterTimestamp, maxBytes)
                 .thenApply(page -> {
                     if (page.isEmpty()) {

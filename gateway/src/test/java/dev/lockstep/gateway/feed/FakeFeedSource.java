@@ -219,6 +219,11 @@ final class FakeFeedSource implements FeedSource {
     }
 
     @Override
+    public CompletableFuture<Void> checkCursor(long cursor) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         return reply(() -> timestamp < steps.firstKey()
                 ? new ViewState(false, null)

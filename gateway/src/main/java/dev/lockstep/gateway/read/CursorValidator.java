@@ -1,0 +1,73 @@
+package dev.lockstep.gateway.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks that a cursor is a timestamp of this history, not just a number between two of them. Confined to the event loop. */
+public final class CursorValidator {
+    /** Half of these cover the default retention of feeds, so most cursors need no request. */
+    private static final int MAX_TIMESTAMP_COUNT = 1 << 17;
+
+    private final Timeline timeline;
+    private final ViewStates viewStates;
+
+    /** The latest consecutive timestamps that this gateway has published. */
+    private final LongArrayList timestamps = new LongArrayList();
+
+    private final Map<Long, CompletableFuture<Boolean>> pendingLookups = new HashMap<>();
+
+    public CursorValidator(Timeline timeline, ViewStates viewStates) {
+        this.timeline = timeline;
+        this.viewStates = viewStates;
+    }
+
+    /** Returns the refusal of a cursor that is not one of the cluster's timestamps. */
+    public static LockstepException createForeignCursorError(long cursor) {
+        return LockstepException.format(
+                ErrorCode.CURSOR_EXPIRED,
+                "cursor=%d is not a timestamp of this cluster; it may be from another cluster or from a history that a restore has discarded",
+                cursor);
+    }
+
+    /** Records a timestamp. Call it before the timeline publishes that timestamp. */
+    public void addTimestamp(CompletedTimestamp completed) {
+        if (timestamps.isEmpty() || timestamps.topLong() != completed.previousTimestamp()) {
+            timestamps.clear();
+            timestamps.add(completed.previousTimestamp());
+        } else if (timestamps.size() == MAX_TIMESTAMP_COUNT) {
+            timestamps.removeElements(0, MAX_TIMESTAMP_COUNT / 2);
+        }
+        timestamps.add(completed.timestamp());
+    }
+
+    /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp. */
+    public CompletableFuture<Void> checkCursor(long cursor) {
+        return timeline.awaitTimestamp(cursor)
+                .thenCompose(_ -> isTimestamp(cursor))
+                .thenAccept(isTimestamp -> {
+                    if (!isTimestamp) {
+                        throw createForeignCursorError(cursor);
+                    }
+                });
+    }
+
+    private CompletableFuture<Boolean> isTimestamp(long cursor) {
+        if (!timestamps.isEmpty() && cursor >= timestamps.getLong(0)) {
+            return completedFuture(Arrays.binarySearch(timestamps.elements(), 0, timestamps.size(), cursor) >= 0);
+        }
+        CompletableFuture<Boolean> lookup = pendingLookups.computeIfAbsent(cursor, this::searchHistory);
+        return lookup.whenComplete((_, _) -> pendingLookups.remove(cursor, lookup));
+    }
+
+    private CompletableFuture<Boolean> searchHistory(long cursor) {
+        return viewStates.readPage(cursor, 1).thenApply(page -> page.getFirst().previousTimestamp() == cursor);
+    }
+}
