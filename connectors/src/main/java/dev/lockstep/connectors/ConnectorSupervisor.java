@@ -8,6 +8,7 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
@@ -38,6 +39,9 @@ public final class ConnectorSupervisor {
 
     /** A catalog version that has neither connectors nor remains of dropped ones. */
     private long idleCatalogVersion;
+
+    /** The last catalog version whose dropped sources have released their tables. */
+    private long releasedCatalogVersion;
 
     private ConnectorSupervisor(GatewayAccess cluster, String gatewayName) {
         this.cluster = cluster;
@@ -94,6 +98,10 @@ public final class ConnectorSupervisor {
                 cluster.releaseHistory(id);
                 statusTable.addDeletion(id);
             }
+        }
+        if (catalog.getVersion() != releasedCatalogVersion && ConnectorTable.hasAllTables(catalog)) {
+            SourceState.releaseTables(cluster, catalog);
+            releasedCatalogVersion = catalog.getVersion();
         }
         connectors.values().forEach(connector -> superviseConnector(connector, leases));
         statusTable.commitChanges();

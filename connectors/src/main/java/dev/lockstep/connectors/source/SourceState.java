@@ -17,6 +17,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,18 +71,25 @@ public final class SourceState {
         }
     }
 
-    /** Makes a dropped source's tables available, unless they hold only a part of a snapshot or transaction. */
-    static void releaseTables(GatewayAccess cluster, int sourceId, ChangeSegmentBuilder builder) {
-        Catalog catalog = cluster.gateway().getCachedCatalog();
-        for (Entry entry : ConnectorTable.hasAllTables(catalog) ? readEntries(cluster) : List.<Entry>of()) {
-            boolean isTableDropped =
-                    entry.tableId() < catalog.getNextId() && catalog.findRelation((int) entry.tableId()) == null;
-            if (isTableDropped || (entry.sourceId() == sourceId && !entry.isPartial())) {
-                Drafts.deleteRow(
-                        cluster.createDraft(ConnectorTable.UNAVAILABLE_TABLES, builder),
-                        entry.sourceId(),
-                        entry.tableId());
-            }
+    /** Makes the tables of dropped sources available, unless they hold only a part of a snapshot or transaction. */
+    public static void releaseTables(GatewayAccess cluster, Catalog catalog) {
+        Predicate<Entry> isReleasable = entry -> entry.sourceId() < catalog.getNextId()
+                && catalog.getConnectors().stream().noneMatch(connector -> connector.id() == entry.sourceId())
+                && (!entry.isPartial() || catalog.findRelation((int) entry.tableId()) == null);
+        List<Long> sourceIds = readEntries(cluster).stream()
+                .filter(isReleasable)
+                .map(Entry::sourceId)
+                .distinct()
+                .toList();
+        if (!sourceIds.isEmpty()) {
+            // An entry can become partial until its source is fenced.
+            sourceIds.forEach(sourceId -> SourceWriter.fenceSource(cluster, sourceId.intValue()));
+            ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+            ChangeDraft draft = cluster.createDraft(ConnectorTable.UNAVAILABLE_TABLES, builder);
+            readEntries(cluster).stream()
+                    .filter(isReleasable)
+                    .forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
+            GatewayAccess.awaitResult(cluster.gateway().beginTransaction().commit(builder.buildChunk()));
         }
     }
 

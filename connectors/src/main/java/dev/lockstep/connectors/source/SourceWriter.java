@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * sequence number to {@code lockstep.source_positions}, so one read tells an attempt where to resume in both systems.
  *
  * <p>Invariant: a transaction is applied only directly after the one whose position it follows. The sequencers apply
- * each sequence number once; a random attempt id makes the transactions of two attempts differ, so that the loser
- * gets a conflict; and one segment is in flight at a time. After any failure the writer must be closed. One thread
+ * each sequence number once, and nothing of a stream after a conflict; a random attempt id makes the transactions of
+ * two attempts differ, so that the loser gets one. After any failure the writer must be closed. One thread
  * owns it.
  */
 public final class SourceWriter implements AutoCloseable {
@@ -39,13 +39,15 @@ public final class SourceWriter implements AutoCloseable {
 
     private static final Duration PUBLICATION_POLL_INTERVAL = Duration.ofMillis(1);
 
+    private static final int MAX_IN_FLIGHT_COUNT = 8;
+
     private final GatewayAccess cluster;
     private final int sourceId;
     private final @Nullable ConnectorContext context;
     private final List<TableDefinition> tables = new ArrayList<>();
     private final long attemptId = ThreadLocalRandom.current().nextLong();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
-    private final Acknowledgments acknowledgments = new Acknowledgments();
+    private final Acknowledgments acknowledgments;
     private final Map<String, Long> positions = new HashMap<>();
 
     /** The open transaction's positions, with null for a removed one. */
@@ -54,8 +56,7 @@ public final class SourceWriter implements AutoCloseable {
     private final ChangeDraft positionDraft;
     private final IngestStream stream;
     private Runnable sendCheck = () -> {};
-    private Map<String, Long> sentPositions;
-    private Map<String, Long> savedPositions;
+
     private long lastSequence;
     private long chunkChangeCount;
     private long chunkSizeBytes;
@@ -77,8 +78,7 @@ public final class SourceWriter implements AutoCloseable {
                     positions.put(requireNonNull(row[0]), Long.parseLong(row[1]));
                     lastSequence = Math.max(lastSequence, Long.parseLong(row[2]));
                 });
-        savedPositions = Map.copyOf(positions);
-        sentPositions = savedPositions;
+        acknowledgments = new Acknowledgments(Map.copyOf(positions));
         positionDraft = cluster.createDraft(ConnectorTable.POSITIONS, builder);
         if (context != null) {
             context.getRelations(CatalogTable.class).forEach(table -> tables.add(table.definition()));
@@ -96,7 +96,7 @@ public final class SourceWriter implements AutoCloseable {
                     && awaitResult(cluster.gateway().getIngest().getLastSequence(producerId)) > 0;
             if (!isFenced) {
                 writer.positions.keySet().forEach(writer::removePosition);
-                SourceState.releaseTables(cluster, sourceId, writer.builder);
+
                 writer.builder.commitTransaction();
                 writer.saveCommitted();
             }
@@ -121,10 +121,11 @@ public final class SourceWriter implements AutoCloseable {
         return positions.get(name);
     }
 
-    /** Returns positions that are known to be saved, including those that this package keeps for itself. */
+    /** Returns the saved positions, including those of this package, and reports the lag that they imply. */
     public Map<String, Long> getSavedPositions() {
-        if (acknowledgments.isComplete()) {
-            confirmSentPositions();
+        Map<String, Long> savedPositions = acknowledgments.getSavedPositions();
+        if (context != null) {
+            context.reportCurrentAsOf(savedPositions.getOrDefault(SourceFreshness.POSITION_NAME, 0L));
         }
         return savedPositions;
     }
@@ -173,8 +174,8 @@ public final class SourceWriter implements AutoCloseable {
      * than one part, however slow the workers are.
      */
     public void commitPart() {
-        long previousTimestamp = acknowledgments.awaitCompletion();
-        while (cluster.gateway().getPublishedTimestamp() < previousTimestamp) {
+        acknowledgments.awaitSegmentCount(0);
+        while (cluster.gateway().getPublishedTimestamp() < acknowledgments.getSavedTimestamp()) {
             checkActive();
             LockSupport.parkNanos(PUBLICATION_POLL_INTERVAL.toNanos());
         }
@@ -203,7 +204,7 @@ public final class SourceWriter implements AutoCloseable {
         lastSequence -= builder.getTransactionCount();
         builder.buildSegment();
         positions.clear();
-        positions.putAll(sentPositions);
+        positions.putAll(acknowledgments.getSentPositions());
         sendCheck = () -> {};
     }
 
@@ -218,13 +219,13 @@ public final class SourceWriter implements AutoCloseable {
             ValidSegment chunk = createSegment(1, builder.buildChunk());
             chunkSizeBytes += chunk.bytes().length;
             awaitResult(stream.appendChunk(chunk));
-            acknowledgments.checkFailure();
+            acknowledgments.awaitSegmentCount(MAX_IN_FLIGHT_COUNT);
         }
     }
 
     /** Returns whether no segment is in flight. */
     public boolean isIdle() {
-        acknowledgments.checkFailure();
+
         return acknowledgments.isComplete();
     }
 
@@ -238,8 +239,7 @@ public final class SourceWriter implements AutoCloseable {
     /** Returns when all committed transactions are saved. */
     public void saveCommitted() {
         sendCommitted();
-        acknowledgments.awaitCompletion();
-        confirmSentPositions();
+        acknowledgments.awaitSegmentCount(0);
     }
 
     @Override
@@ -253,20 +253,11 @@ public final class SourceWriter implements AutoCloseable {
         }
         sendCheck.run();
         ValidSegment segment = createSegment(builder.getTransactionCount(), builder.buildSegment());
-        acknowledgments.awaitCompletion();
-        confirmSentPositions();
-        sentPositions = Map.copyOf(positions);
+        acknowledgments.awaitSegmentCount(MAX_IN_FLIGHT_COUNT - 1);
         chunkChangeCount = 0;
         chunkSizeBytes = 0;
-        acknowledgments.expectTransactions(segment.transactionCount());
-        stream.appendSegment(segment);
-    }
-
-    private void confirmSentPositions() {
-        savedPositions = sentPositions;
-        if (context != null) {
-            context.reportCurrentAsOf(savedPositions.getOrDefault(SourceFreshness.POSITION_NAME, 0L));
-        }
+        acknowledgments.addSegment(segment.transactionCount(), Map.copyOf(positions));
+        awaitResult(stream.appendSegment(segment));
     }
 
     private ValidSegment createSegment(int transactionCount, ChangeSegment segment) {

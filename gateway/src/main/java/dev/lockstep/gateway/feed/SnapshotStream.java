@@ -109,8 +109,9 @@ final class SnapshotStream {
         withheld.add(rows);
         withheldBytes += rows.length;
         if (withheldBytes > MAX_WITHHELD_BYTES) {
+            boolean isLoading = errors.stream().anyMatch(error -> error.code() == ErrorCode.SOURCE_UNAVAILABLE);
             subscriber.fail(LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED,
+                    isLoading ? ErrorCode.SOURCE_UNAVAILABLE : ErrorCode.LIMIT_EXCEEDED,
                     "view \"%s\" is in error, and its withheld snapshot exceeds %d bytes; subscribe once it is corrected",
                     subscriber.views.get(viewIndex).name(),
                     MAX_WITHHELD_BYTES));

@@ -192,8 +192,13 @@ public final class Catalog {
         return requireTable(getRelation(id));
     }
 
-    /** Returns the table as {@link #getTable(String)} does, but refuses a system table. */
+    /** Returns the table as {@link #getUserTable} does, but refuses one that a source mirrors. */
     public CatalogTable getWritableTable(String name) {
+        return CatalogConnector.requireUnmirrored(this, getUserTable(name));
+    }
+
+    /** Returns the table as {@link #getTable(String)} does, but refuses a system table. */
+    public CatalogTable getUserTable(String name) {
         if (name.startsWith(SYSTEM_PREFIX) && findRelation(name) != null) {
             throw LockstepException.format(ErrorCode.WRONG_OBJECT_TYPE, "system table \"%s\" is read-only", name);
         }

@@ -58,8 +58,7 @@ final class SchemaBinder {
 
     /** Returns the relation, or throws unless it is a user's relation of the given kind. */
     static CatalogRelation getRelation(Catalog catalog, ObjectKind kind, String name) {
-        CatalogRelation relation =
-                kind == ObjectKind.TABLE ? catalog.getWritableTable(name) : catalog.getRelation(name);
+        CatalogRelation relation = kind == ObjectKind.TABLE ? catalog.getUserTable(name) : catalog.getRelation(name);
         if (getKind(relation) != kind) {
             throw LockstepException.format(
                     ErrorCode.WRONG_OBJECT_TYPE,

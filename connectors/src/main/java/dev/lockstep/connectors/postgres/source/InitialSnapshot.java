@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.ReplicationSlotInfo;
@@ -130,9 +130,16 @@ record InitialSnapshot(
 
     /** The driver holds one row of a COPY at a time. */
     private void copyRows(TableMapping mapping, TableWriter target) throws SQLException {
-        String columns = TableMapping.listColumnNames(mapping.table()).stream()
-                .map(SqlText::quoteIdentifier)
-                .collect(Collectors.joining(", "));
+        StringJoiner columns = new StringJoiner(", ");
+        List<SourceType> types = mapping.listBaseTypes();
+        for (int index = 0; index < types.size(); index++) {
+            String column =
+                    SqlText.quoteIdentifier(mapping.table().columns().get(index).name());
+            columns.add(
+                    types.get(index).isUnbounded()
+                            ? "left(%s::text, %d)".formatted(column, TableWriter.MAX_VALUE_BYTES + 1)
+                            : column);
+        }
         CopyOut copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()

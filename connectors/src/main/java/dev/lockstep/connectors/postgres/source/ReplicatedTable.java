@@ -70,7 +70,7 @@ final class ReplicatedTable {
             byte kind = message.get();
             int length = kind == 't' ? message.getInt() : 0;
             if (column >= 0 && kind == 't') {
-                byte[] text = new byte[length];
+                byte[] text = new byte[Math.min(length, TableWriter.MAX_VALUE_BYTES + 1)];
                 message.get(message.position(), text);
                 tuple.values()[column] = text;
             } else if (column >= 0 && kind == 'u') {

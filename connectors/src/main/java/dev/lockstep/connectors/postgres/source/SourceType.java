@@ -29,6 +29,11 @@ record SourceType(int oid, int modifier) {
                 };
     }
 
+    /** Returns whether values may be huge, and their cast to text is their text format. */
+    boolean isUnbounded() {
+        return oid == Oid.TEXT || oid == Oid.VARCHAR || oid == Oid.BYTEA || oid == Oid.JSON || oid == Oid.JSONB;
+    }
+
     /** Returns whether {@link #parseValue} differs from parsing the text as target. */
     boolean needsCast(DataType target) {
         return oid == Oid.BPCHAR || (oid == Oid.FLOAT4 && target.isFloatingPoint());

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one source table, and adds their changes to the open transaction. */
 final class TableWriter {
+    /** No column holds a longer value, so one is never copied. */
+    static final int MAX_VALUE_BYTES = 4 << 20;
+
     private static final long ERROR_WORD = Words.fromError(ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
 
     private final TableDefinition table;
@@ -128,6 +131,9 @@ final class TableWriter {
     /** A value that its column cannot hold becomes an error, except in a key, where it would identify no row. */
     private long parseValue(int columnIndex, byte @Nullable [] text, int offset, int length) {
         Column column = table.columns().get(columnIndex);
+        if (length > MAX_VALUE_BYTES && !table.primaryKey().contains(columnIndex)) {
+            return ERROR_WORD;
+        }
         try {
             long word = text == null
                     ? Words.NULL

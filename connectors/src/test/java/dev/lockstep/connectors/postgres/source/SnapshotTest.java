@@ -70,6 +70,36 @@ final class SnapshotTest extends MirrorFixture {
     }
 
     @Test
+    void refusesOtherWritersUntilTheSourceIsDropped() throws Exception {
+        createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForEquality();
+
+        for (String sql : List.of(
+                "INSERT INTO $t VALUES (2, 2)",
+                "UPDATE $t SET amount = 0",
+                "TRUNCATE $t",
+                "CREATE SOURCE $t_second FROM postgres INTO $t WITH (publication = $t, " + getOptions() + ")")) {
+            assertRefused(sql, ErrorCode.WRONG_OBJECT_TYPE);
+        }
+
+        executeLocally("DROP SOURCE $t");
+        executeLocally("INSERT INTO $t VALUES (2, 2)");
+        assertThat(queryLocally("TABLE $t")).containsExactlyInAnyOrder("1|5", "2|2");
+        waitUntil(() -> assertThat(listSlots()).isEmpty());
+    }
+
+    @Test
+    void releasesTheTableOfASourceThatIsDroppedBeforeItStarts() {
+        executeLocally(KEYED_TABLE + "; INSERT INTO $t VALUES (1, 5)");
+
+        createSource(getOptions());
+        executeLocally("DROP SOURCE $t");
+
+        waitForRows("TABLE $t", List.of("1|5"));
+    }
+
+    @Test
     void neverCopiesAColumnThatThePublicationWithholds() throws Exception {
         createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)", "CREATE PUBLICATION $t FOR TABLE $t (id)");
 
