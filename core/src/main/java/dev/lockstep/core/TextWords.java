@@ -65,6 +65,7 @@ public final class TextWords {
             return Long.compare(left, right);
         }
         if (Words.isHandle(left) && Words.isHandle(right)) {
+            chargeWork(Math.min(pool.getByteCount(left), pool.getByteCount(right)) / Long.BYTES);
             return pool.compareBytes(left, right);
         }
         return Arrays.compareUnsigned(toUtf8(left, pool), toUtf8(right, pool));

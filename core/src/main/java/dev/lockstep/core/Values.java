@@ -75,6 +75,11 @@ public final class Values {
 
     /** Decodes a word of an integer or numeric type. */
     public static BigDecimal toBigDecimal(long word, DataType type, ValuePool pool) {
+        if (Words.isHandle(word)) {
+            // Pays for the multiplication, division or formatting that follows, which is up to quadratic in the length.
+            long byteCount = pool.getByteCount(word);
+            WorkBudget.chargeCurrent(byteCount * (WorkBudget.UNITS_PER_ROW + byteCount / Long.BYTES));
+        }
         if (!type.isFixedPoint()) {
             return DecimalWords.toBigDecimal(word, pool);
         }

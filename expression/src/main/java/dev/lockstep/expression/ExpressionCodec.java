@@ -8,6 +8,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Case;
@@ -98,6 +99,7 @@ public final class ExpressionCodec {
     }
 
     private static void writeLiteral(Literal literal, ByteWriter writer) {
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NEW_NODE);
         ValuePool pool = new ValuePool();
         long word = Values.toWord(literal.value(), literal.type(), pool);
         writer.writeBoolean(Words.isHandle(word));

@@ -14,6 +14,9 @@ public final class ExpressionCosts {
     /** The {@link WorkBudget} units of visiting one node. */
     public static final long UNITS_PER_NODE = 16;
 
+    /** The units of binding, encoding or compiling one node. */
+    public static final long UNITS_PER_NEW_NODE = 256;
+
     private static final int NODE_BYTES = 48;
     private static final int MAX_BOUNDED_SIZE_BYTES = 4096;
 

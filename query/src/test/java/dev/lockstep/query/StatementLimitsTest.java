@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
@@ -98,6 +99,16 @@ class StatementLimitsTest {
         }
         assertThat(runScript(session, "SELECT id FROM notes WHERE id = 5 AND length(repeat(note, 1000000)) > 0"))
                 .containsExactly(5L);
+    }
+
+    @Test
+    void parsesLongNumbersExactly() {
+        String digits = "9081726354".repeat(300);
+        assertThat(runScript(
+                        session,
+                        "SELECT '-%1$s.%1$s'::numeric::text = '-%1$s.%1$s' AND '+.%1$se3000'::numeric::text = '%1$s'"
+                                .formatted(digits)))
+                .containsExactly(Words.TRUE);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +110,8 @@ public abstract class StreamOperator {
         } catch (ResourceLimitException limit) {
             context.getShard().failures().reportFailure(this, requireNonNull(limit.getMessage()));
         } catch (ArithmeticException exception) {
-            if (!String.valueOf(exception.getMessage()).endsWith("overflow")) {
+            // Compiled code throws a shared instance without a message.
+            if (!Objects.requireNonNullElse(exception.getMessage(), "overflow").endsWith("overflow")) {
                 throw exception;
             }
             context.getShard()

@@ -15,6 +15,7 @@ import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expression.Or;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.function.Lowering;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ public final class ConstantFolder {
 
     /** Folds only the root, whose operands are already folded. */
     public static Expression foldNode(Expression node) {
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NEW_NODE);
         return switch (node) {
             case ColumnReference _, Literal _, Parameter _, Now _, Failure _ -> node;
             case And and when !hasConstantOperands(and) -> Expressions.and(and.operands());

@@ -17,6 +17,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expression.Or;
 import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.function.Invocation;
 import dev.lockstep.expression.function.Logic;
 import dev.lockstep.expression.function.Lowering;
@@ -31,6 +32,7 @@ final class EvaluatorFactory {
     }
 
     Evaluator createEvaluator(Expression expression) {
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NEW_NODE);
         return switch (expression) {
             case ColumnReference(int index, DataType _) -> row -> row[index];
             case Literal literal -> createConstant(Values.toWord(literal.value(), literal.type(), pool));

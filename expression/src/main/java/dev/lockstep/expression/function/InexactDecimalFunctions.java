@@ -4,6 +4,7 @@ import ch.obermuhlner.math.big.BigDecimalMath;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.FixedPoint;
@@ -18,6 +19,9 @@ public final class InexactDecimalFunctions {
 
     /** Bounds the digits before the point of a result, and so the time of one call. */
     private static final int MAX_RESULT_EXPONENT = 2_606;
+
+    /** Digits of an operand that are this far beyond the precision of its logarithm only cost time. */
+    private static final int GUARD_OPERAND_DIGITS = 1_000;
 
     private static final BigDecimal NEAR_ONE_DISTANCE = new BigDecimal("0.1");
     private static final MathContext ESTIMATE = MathContext.DECIMAL64;
@@ -122,7 +126,10 @@ public final class InexactDecimalFunctions {
     /** Keeps enough digits of a value near 1, whose logarithm depends on its distance from 1. */
     private static BigDecimal computeLogarithm(BigDecimal value, MathContext context) {
         int extraDigits = Math.max(0, -estimateLogarithmExponent(value));
-        return BigDecimalMath.log(value, new MathContext(context.getPrecision() + extraDigits));
+        int precision = context.getPrecision() + extraDigits;
+        WorkBudget.chargeCurrent(WorkBudget.UNITS_PER_ROW * precision * precision);
+        return BigDecimalMath.log(
+                value.round(new MathContext(precision + GUARD_OPERAND_DIGITS)), new MathContext(precision));
     }
 
     /** Returns about the exponent of the leading digit of {@code ln(value)}. */

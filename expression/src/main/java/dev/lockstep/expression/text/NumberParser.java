@@ -7,9 +7,11 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +20,7 @@ final class NumberParser {
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
     private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d+)(?:[eE][-+]?\\d{1,9})?");
     private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[-+]?inf(?:inity)?");
+    private static final int MAX_DIRECT_LENGTH = 500;
     private static final int MAX_TEXT_LENGTH = Decimals.MAX_INTEGER_DIGITS + Decimals.MAX_SCALE + 2;
 
     private NumberParser() {}
@@ -58,11 +61,40 @@ final class NumberParser {
         if (number.length() > MAX_TEXT_LENGTH) {
             throw createRangeError(text, type);
         }
-        long word = Values.fromBigDecimal(Decimals.checkLimits(new BigDecimal(number)), type, pool);
+        long word = Values.fromBigDecimal(Decimals.checkLimits(parseDecimal(number)), type, pool);
         if (type.isFixedPoint() && Words.isError(FixedPoint.checkRange(word, type, pool))) {
             throw createRangeError(text, type);
         }
         return word;
+    }
+
+    /** Parses a long number in halves, because the time of BigDecimal's constructor is quadratic in the digits. */
+    private static BigDecimal parseDecimal(String number) {
+        if (number.length() <= MAX_DIRECT_LENGTH) {
+            return new BigDecimal(number);
+        }
+        int exponentIndex = Math.max(number.indexOf('e'), number.indexOf('E'));
+        String mantissa = exponentIndex < 0 ? number : number.substring(0, exponentIndex);
+        int pointIndex = mantissa.indexOf('.');
+        BigInteger magnitude =
+                parseDigits(mantissa.replace(".", "").replace("-", "").replace("+", ""));
+        BigDecimal value = new BigDecimal(
+                number.startsWith("-") ? magnitude.negate() : magnitude,
+                pointIndex < 0 ? 0 : mantissa.length() - pointIndex - 1);
+        return exponentIndex < 0
+                ? value
+                : value.scaleByPowerOfTen(Integer.parseInt(number.substring(exponentIndex + 1)));
+    }
+
+    private static BigInteger parseDigits(String digits) {
+        WorkBudget.chargeCurrent(digits.length() * WorkBudget.UNITS_PER_ROW);
+        if (digits.length() <= MAX_DIRECT_LENGTH) {
+            return new BigInteger(digits);
+        }
+        int highLength = digits.length() / 2;
+        return parseDigits(digits.substring(0, highLength))
+                .multiply(BigInteger.TEN.pow(digits.length() - highLength))
+                .add(parseDigits(digits.substring(highLength)));
     }
 
     static double parseDouble(String text) {

@@ -1,6 +1,7 @@
 package dev.lockstep.optimizer.relation;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
@@ -165,6 +166,7 @@ public final class Scalars {
     }
 
     public static <T, R> List<R> mapAll(Collection<T> elements, Function<? super T, ? extends R> mapper) {
+        WorkBudget.chargeCurrent(elements.size() * WorkBudget.UNITS_PER_ROW);
         return elements.stream().<R>map(mapper).toList();
     }
 

@@ -1,9 +1,11 @@
 package dev.lockstep.optimizer.rewrite;
 
 import com.google.common.collect.ComparisonChain;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.Cardinality;
@@ -128,6 +130,7 @@ final class JoinOrder {
     }
 
     private Choice describeJoin(int source, BitSet pending) {
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NEW_NODE);
         List<Equality> keys = equalities.get(source).stream()
                 .filter(key -> !key.otherSources().intersects(pending))
                 .toList();

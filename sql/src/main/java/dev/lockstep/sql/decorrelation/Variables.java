@@ -1,8 +1,10 @@
 package dev.lockstep.sql.decorrelation;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
@@ -56,6 +58,7 @@ public final class Variables {
         if (expression instanceof ColumnReference reference && isVariable(reference)) {
             variables.add(reference);
         }
+        WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NODE);
         expression.getChildren().forEach(child -> collect(child, variables));
     }
 

@@ -22,7 +22,6 @@ import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.checkpoint.GroupManifest;
 import dev.lockstep.worker.checkpoint.PartPipeline;
 import dev.lockstep.worker.history.HistoryPage;
@@ -55,6 +54,7 @@ final class ShardReplay {
     private final Environment environment;
     private final SequencerClient sequencers;
     private final OutcomeReader outcomes;
+    private final SharedInput input;
     private final Executor executor;
     private final BlobAccess blobs;
 
@@ -74,6 +74,7 @@ final class ShardReplay {
             Environment environment,
             SequencerClient sequencers,
             OutcomeReader outcomes,
+            SharedInput input,
             Executor executor,
             ShardConfiguration configuration,
             int tableId,
@@ -81,6 +82,7 @@ final class ShardReplay {
         this.environment = environment;
         this.sequencers = sequencers;
         this.outcomes = outcomes;
+        this.input = input;
         this.executor = executor;
         this.blobs = new BlobAccess(environment, sequencers.getLogClient());
         this.appliedTimestamp = base.timestamp();
@@ -236,10 +238,9 @@ final class ShardReplay {
         for (InputEntry entry : record.entries()) {
             for (BlobSlice slice : entry.chunks()) {
                 int order = segments.size();
-                CompletableFuture<byte[]> read = new CompletableFuture<>();
-                blobs.readUntilDone(slice, Lane.BULK, read::complete);
-                segments.add(read.thenApply(bytes ->
-                        new InputSegment(order, ChangeSegment.wrap(bytes, 0, bytes.length), entry.skipCount())));
+                segments.add(input.readSlice(slice)
+                        .thenApply(bytes -> new InputSegment(
+                                order, ChangeSegment.wrap(bytes, 0, bytes.length), entry.skipCount())));
             }
         }
         StoredCatalog catalog = record.catalog();
