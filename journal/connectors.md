@@ -19,6 +19,7 @@ Only the last option was built; the others were rejected on paper.
 Sequence numbers alone were the first guess for excluding a second gateway, and are not enough. Two gateways interleave
 Kafka partitions differently, so they give one number different contents. If A pipelines 11-20 and 21-30 while B commits
 its own 11-20, A's second segment fits the sequence. So a source has one segment in flight, and builds the next meanwhile.
+(The sequencers have since learned to refuse the successors of a conflict, and a source now has up to 8 in flight.)
 Each position row carries a random attempt id, so the loser's transactions never pass as a retry of the winner's.
 
 A single slot name has a similar flaw: B drops and recreates the slot while A is about to commit a snapshot from the old
@@ -68,7 +69,8 @@ about 80. The three runs share a cluster, so the first includes JIT compilation.
 
 ## Changes that logical replication does not report
 
-The first version documented these as limits, and diverged silently. The source now compares the catalog every 5 s.
+The first version documented these as limits, and diverged silently. The second compared the catalog every 5 s;
+[postgresql-mirror.md](postgresql-mirror.md) has what replaced it.
 
 | Option | Outcome |
 |---|---|
