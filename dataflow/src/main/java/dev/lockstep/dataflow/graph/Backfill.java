@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.core.Hashing;
 import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.ConstantOperator;
@@ -32,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backfill {
     private static final String DUPLICATE_PREFIX = "backfill/";
-    private static final int FIRST_RANGE_ROW_COUNT = 128;
-    private static final int MAX_TURN_COUNT = 16;
+    private static final int FIRST_RANGE_ROW_COUNT = 64;
 
     private final Graph graph;
     private final Scratch scratch;
@@ -76,7 +74,7 @@ final class Backfill {
         }
         graph.getFeeds().forEach((tableId, feed) -> {
             if (feed.hasScans()) {
-                TableSource source = new TableSource(tables.getTable(tableId), feed, scratch);
+                TableSource source = new TableSource(tables.getTable(tableId), feed, shard);
                 tableSources.put(tableId, source);
                 sources.add(source);
             }
@@ -148,17 +146,10 @@ final class Backfill {
                 .sum();
     }
 
-    /**
-     * Starts each source slowly, because the cost of its rows is not known yet. If it can only be read in larger units than {@code
-     * rowCount}, the shards take turns.
-     */
-    private int limitRowCount(BackfillSource source, int rowCount) {
-        long limit = Math.min(
+    /** Starts each source slowly, because the cost of its rows is not known yet. */
+    private static int limitRowCount(BackfillSource source, int rowCount) {
+        return (int) Math.min(
                 rowCount, Math.max(FIRST_RANGE_ROW_COUNT, source.getRowCount() - source.getRemainingRowCount()));
-        long unitRowCount = source.getRowCount() / Math.max(1, source.getPositionLimit());
-        int turnCount = Math.clamp(unitRowCount / limit, 1, Math.min(shard.shardCount(), MAX_TURN_COUNT));
-        long turn = Hashing.combine(Hashing.SEED, shard.store().getTimestamp());
-        return Hashing.getRangeIndex(turn, turnCount) == shard.shardIndex() % turnCount ? (int) limit : 0;
     }
 
     void pushTableDelta(TableDelta delta) {

@@ -26,11 +26,11 @@ abstract class BackfillSource {
 
     abstract void emitRange(long fromPosition, long toPosition);
 
-    final long getCursor() {
+    long getCursor() {
         return cursor;
     }
 
-    final void restoreCursor(long restoredCursor) {
+    void restoreCursor(long restoredCursor) {
         cursor = restoredCursor;
         nextCursor = restoredCursor;
     }

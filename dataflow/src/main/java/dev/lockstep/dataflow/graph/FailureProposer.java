@@ -40,6 +40,7 @@ public final class FailureProposer {
     private final Deque<Report> reports = new ArrayDeque<>();
     private @Nullable OpenProposal open;
     private long knownId;
+    private long rejectedTimestamp;
 
     public FailureProposer(ShardContext shard, PlanManager plans, FailureTracker failures) {
         this.shard = shard;
@@ -56,7 +57,9 @@ public final class FailureProposer {
 
     /** Asks to stop operators, which continue until that is decided. */
     public void suggestFailure(List<StreamOperator> operators, String message) {
-        reports.add(new Report(operators, message, false, false));
+        if (rejectedTimestamp != shard.store().getTimestamp()) {
+            reports.add(new Report(operators, message, false, false));
+        }
     }
 
     /** Applies what has been decided, proposes the next failure, and returns whether a decision is still outstanding. */
@@ -64,6 +67,7 @@ public final class FailureProposer {
         if (open != null && open.rejection.isDone()) {
             if (open.rejection.join() && !open.report.isRequired) {
                 reports.remove(open.report);
+                rejectedTimestamp = shard.store().getTimestamp();
             }
             open = null;
         }

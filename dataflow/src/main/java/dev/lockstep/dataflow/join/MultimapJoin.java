@@ -15,6 +15,7 @@ import dev.lockstep.state.RowTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ public final class MultimapJoin extends JoinOperator {
     /** Up to this many pairs for each stored row are linear work; updating all rows of a unique side takes 2. */
     private static final int LINEAR_PAIRS_PER_ROW = 4;
 
+    private static final int MIN_FORECAST_PAIR_COUNT = 1 << 16;
+
     private final Arrangement left;
     private final Arrangement right;
     private final StoredSide leftSide;
@@ -40,6 +43,12 @@ public final class MultimapJoin extends JoinOperator {
     private long pairCount;
     private long matchCount;
     private long initialRowCount;
+    private final boolean hasRangeIndex;
+
+    /** Returns the pairs that the current chunk will have examined at its end; null once that has been computed. */
+    private @Nullable LongSupplier pairForecast;
+
+    private long chunkStartPairCount;
 
     public MultimapJoin(OperatorContext context, Operator.Join join) {
         super(context, join);
@@ -47,6 +56,7 @@ public final class MultimapJoin extends JoinOperator {
         left = new Arrangement(context, "left", context.getInputShape(0).withoutUniqueKey(), leftKeys, countsMatches);
         right = new Arrangement(context, "right", context.getInputShape(1).withoutUniqueKey(), rightKeys, false);
         RangeCondition range = RangeCondition.extract(join.residual(), leftCount);
+        hasRangeIndex = range != null;
         leftSide = createSide(left, true, range);
         rightSide = createSide(right, false, range);
         leftDelta = context.createAccumulator(leftCount, measureCount);
@@ -77,7 +87,7 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void joinLeftChunk(Batch rows) {
-        context.getShard().timer().countAmplifiedRows(rows.getRowCount());
+        beginChunk(rows, leftKeys, right);
         long[] matchWeights = scratch.allocateColumn();
         Arrays.fill(matchWeights, 0, rows.getRowCount(), 0);
         if (emitsPairs() || hasResidual()) {
@@ -102,7 +112,7 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
-        context.getShard().timer().countAmplifiedRows(rows.getRowCount());
+        beginChunk(rows, rightKeys, left);
         if (emitsPairs() || hasResidual()) {
             leftSide.forEachPair(rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
                 Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, leftChunk.getRowCount());
@@ -201,18 +211,39 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void markNonemptyGroups(Batch rows, int[] keys, long[] marks) {
-        int[] firstRows = scratch.allocateIndexes();
-        right.getTable().findGroups(Batches.projectColumns(rows, keys).getColumns(), rows.getRowCount(), firstRows);
+        int[] firstRows = findGroups(rows, keys, right);
         for (int row = 0; row < rows.getRowCount(); row++) {
             marks[row] = firstRows[row] == RowTable.ABSENT ? 0 : 1;
         }
+    }
+
+    private void beginChunk(Batch rows, int[] keys, Arrangement other) {
+        context.getShard().timer().countAmplifiedRows(rows.getRowCount());
+        chunkStartPairCount = pairCount;
+        pairForecast = hasRangeIndex
+                ? null
+                : () -> Arrays.stream(findGroups(rows, keys, other), 0, rows.getRowCount())
+                        .filter(firstRow -> firstRow != RowTable.ABSENT)
+                        .mapToLong(other.getTable()::getGroupSize)
+                        .sum();
+    }
+
+    private int[] findGroups(Batch rows, int[] keys, Arrangement side) {
+        int[] firstRows = scratch.allocateIndexes();
+        side.getTable().findGroups(Batches.projectColumns(rows, keys).getColumns(), rows.getRowCount(), firstRows);
+        return firstRows;
     }
 
     private void countWork(int examinedCount, int emittedCount) {
         ResourceLimits limits = context.getShard().getLimits();
         pairCount += examinedCount;
         matchCount += emittedCount;
-        if (pairCount > LINEAR_PAIRS_PER_ROW * Math.max(initialRowCount, countStoredRows())) {
+        long expectedCount = pairCount;
+        if (pairForecast != null && pairCount - chunkStartPairCount > MIN_FORECAST_PAIR_COUNT) {
+            expectedCount = chunkStartPairCount + pairForecast.getAsLong();
+            pairForecast = null;
+        }
+        if (expectedCount > LINEAR_PAIRS_PER_ROW * Math.max(initialRowCount, countStoredRows())) {
             context.getShard().timer().beginAmplification();
         }
         if (pairCount > limits.maxJoinPairsPerStep()) {
