@@ -1,3 +1,6 @@
+-- A group shows any one of its equal values.
+IGNORE SCALES
+
 CREATE TABLE a (id integer PRIMARY KEY, x integer, name text); CREATE TABLE b (a_id integer, y integer, amount numeric, span interval);
 
 SELECT * FROM a WHERE x NOT IN (SELECT y FROM b);

@@ -34,3 +34,10 @@ ADVANCE 86400000
 ADVANCE 86400000
 
 ADVANCE 2592000000
+
+-- A distance beyond the range of dates.
+CREATE TABLE terms (d date, n integer);
+
+SELECT n FROM terms WHERE date(now()) - d <= n;
+
+INSERT INTO terms VALUES ('2024-01-01', 2147483647), ('2024-01-01', -2147483648);

@@ -17,12 +17,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the scripts in {@code scripts/} against both databases. Blank lines separate steps. A query becomes a view, a
- * line {@code ADVANCE milliseconds} moves time, and anything else is a transaction. Every view is compared after each
+ * line {@code ADVANCE milliseconds} moves time, {@code ZONE name} sets the time zone, each line {@code REJECT query}
+ * must fail alike, {@code REFUSE query} must get 0A000, and anything else is a transaction. Every view is compared after each
  * step, and is also run as an ad hoc query.
  */
 class ScriptTest {
     private static final Pattern QUERY = Pattern.compile("^(SELECT|WITH|VALUES|\\()");
     private static final String ADVANCE = "ADVANCE ";
+    private static final String ZONE = "ZONE ";
+    private static final String REJECT = "REJECT ";
+    private static final String REFUSE = "REFUSE ";
 
     static List<Path> listScripts() throws IOException, URISyntaxException {
         try (Stream<Path> files =
@@ -44,6 +48,19 @@ class ScriptTest {
                             .split(step.substring(0, step.length() - 1))
                             .forEach(comparison::createView);
                     continue;
+                } else if (step.startsWith(REJECT)) {
+                    step.lines().forEach(line -> comparison.compareRejection(line.substring(REJECT.length())));
+                    continue;
+                } else if (step.startsWith(REFUSE)) {
+                    step.lines()
+                            .forEach(line -> assertThat(comparison.getLockstep().query(line.substring(REFUSE.length())))
+                                    .as(line)
+                                    .hasFieldOrPropertyWithValue("sqlState", "0A000"));
+                    continue;
+                } else if (step.equals("IGNORE SCALES")) {
+                    comparison.ignoreScales();
+                } else if (step.startsWith(ZONE)) {
+                    comparison.setTimeZone(step.substring(ZONE.length()));
                 } else if (step.startsWith(ADVANCE)) {
                     comparison.getLockstep().advanceTime(Long.parseLong(step.substring(ADVANCE.length())));
                 } else {

@@ -126,6 +126,12 @@ public enum ScalarFunction {
     TIMEZONE("timezone"),
     PARSE_IN_ZONE,
     FORMAT_IN_ZONE,
+    /** Takes a number with a static scale, and the scale that the result has. */
+    WITH_SCALE,
+    /** A square root with the scale of its operand, as in a standard deviation. */
+    SQRT_AT_SCALE,
+    /** The shortest numeric that identifies a double, or 0 if the double is not finite. */
+    SHORTEST_DECIMAL,
 
     // The steps that solve a comparison for now(); see ClockBounds.
     BOUND_FROM_DATE,

@@ -14,6 +14,7 @@ import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.query.EmbeddedBackend;
 import dev.lockstep.query.RowCursor;
+import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -31,6 +32,7 @@ public final class LockstepDatabase implements SqlDatabase {
     private final ShardConfiguration configuration;
     private final Deque<Runnable> backfillActions = new ArrayDeque<>();
     private boolean isRunningAction;
+    private String timeZone = "UTC";
 
     LockstepDatabase(ShardConfiguration configuration) {
         this.configuration = configuration;
@@ -74,6 +76,17 @@ public final class LockstepDatabase implements SqlDatabase {
         backend.advanceTime(millis);
     }
 
+    /** Sets the zone of later sessions. Results still print a timestamptz in UTC. */
+    void setTimeZone(String name) {
+        timeZone = name;
+    }
+
+    private SqlSession openSession() {
+        SqlSession session = backend.openSession();
+        session.executeScript("SET TIME ZONE '%s'".formatted(timeZone), _ -> {});
+        return session;
+    }
+
     /** Reads a view, which fails unless its published deltas lead from the previous read to this one. */
     QueryResult readView(String name) {
         QueryResult result = query("SELECT * FROM " + name);
@@ -86,7 +99,7 @@ public final class LockstepDatabase implements SqlDatabase {
 
     @Override
     public void execute(String script) {
-        backend.openSession().executeScript(script, _ -> {});
+        openSession().executeScript(script, _ -> {});
     }
 
     /** Only a categorized error is a result; an internal one throws. */
@@ -94,7 +107,7 @@ public final class LockstepDatabase implements SqlDatabase {
     public QueryResult query(String sql) {
         List<QueryResult> results = new ArrayList<>();
         try {
-            backend.openSession().executeScript(sql, rows -> results.add(readRows(rows)));
+            openSession().executeScript(sql, rows -> results.add(readRows(rows)));
             return results.getLast();
         } catch (LockstepException exception) {
             return toFailure(exception);

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /**
  * Compares Lockstep's result with PostgreSQL's. Column types and values must be equal, except that a numeric's trailing
- * zeros are ignored and doubles may differ by the rounding of a sum in another order.
+ * zeros may be ignored and doubles may differ by the rounding of a sum in another order.
  */
 final class ResultComparator {
     private static final double DOUBLE_TOLERANCE = 1e-12;
@@ -26,9 +26,9 @@ final class ResultComparator {
     private ResultComparator() {}
 
     /** Describes the difference, if there is one. Any two runtime errors match, since either may be met first. */
-    static Optional<String> findDifference(QueryResult expected, QueryResult actual) {
+    static Optional<String> findDifference(QueryResult expected, QueryResult actual, boolean comparesScales) {
         if (expected instanceof Succeeded expectedRows && actual instanceof Succeeded actualRows) {
-            return findRowDifference(expectedRows, actualRows);
+            return findRowDifference(expectedRows, actualRows, comparesScales);
         } else if (expected instanceof Failed expectedError
                 && actual instanceof Failed actualError
                 && expectedError.isRuntimeError() == actualError.isRuntimeError()) {
@@ -38,12 +38,13 @@ final class ResultComparator {
                 Ascii.truncate("expected " + expected, 400, "...") + Ascii.truncate(", actual " + actual, 400, "..."));
     }
 
-    private static Optional<String> findRowDifference(Succeeded expected, Succeeded actual) {
+    private static Optional<String> findRowDifference(Succeeded expected, Succeeded actual, boolean comparesScales) {
         if (!mergeTextKinds(expected.kinds()).equals(mergeTextKinds(actual.kinds()))) {
             return Optional.of("expected types %s, actual %s".formatted(expected.kinds(), actual.kinds()));
         }
-        Multiset<List<String>> expectedRows = HashMultiset.create(normalizeRows(expected));
-        Multiset<List<String>> actualRows = HashMultiset.create(normalizeRows(actual));
+        Multiset<List<String>> expectedRows =
+                HashMultiset.create(comparesScales ? expected.rows() : normalizeRows(expected));
+        Multiset<List<String>> actualRows = HashMultiset.create(comparesScales ? actual.rows() : normalizeRows(actual));
         List<List<String>> missing = new ArrayList<>(Multisets.difference(expectedRows, actualRows));
         List<List<String>> extra = new ArrayList<>(Multisets.difference(actualRows, expectedRows));
         if (expected.kinds().contains(TypeKind.DOUBLE)) {

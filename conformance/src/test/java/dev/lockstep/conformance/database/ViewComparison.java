@@ -34,6 +34,7 @@ public final class ViewComparison implements AutoCloseable {
     private final Map<String, String> queriesByViewName = new LinkedHashMap<>();
     private final Map<String, Mismatch> mismatchesByQuery = new LinkedHashMap<>();
     private final Set<String> nonemptyQueries = new HashSet<>();
+    private boolean comparesScales = true;
 
     public ViewComparison(int shardCount) {
         lockstep = new LockstepDatabase(ShardConfiguration.of(0, shardCount));
@@ -42,6 +43,17 @@ public final class ViewComparison implements AutoCloseable {
     public ViewComparison(int shardCount, int backfillRowsPerStep) {
         lockstep =
                 new LockstepDatabase(ShardConfiguration.of(0, shardCount).withBackfillRowsPerStep(backfillRowsPerStep));
+    }
+
+    /** Ignores trailing zeros, for queries in which either of two equal values such as 1.0 and 1.00 may stand for a group. */
+    public void ignoreScales() {
+        comparesScales = false;
+    }
+
+    /** Sets the time zone of later statements in both databases. */
+    public void setTimeZone(String name) {
+        postgres.execute("SET TIME ZONE '%s'".formatted(name));
+        lockstep.setTimeZone(name);
     }
 
     public SqlDatabase getPostgres() {
@@ -106,6 +118,17 @@ public final class ViewComparison implements AutoCloseable {
                 .ifPresent(refusal -> mismatchesByQuery.put(query, new Mismatch(query, "refused: " + refusal)));
     }
 
+    /** Records a mismatch unless both databases reject {@code query} with the same SQLSTATE. */
+    public void compareRejection(String query) {
+        QueryResult expected = postgres.query(query);
+        QueryResult actual = lockstep.query(query);
+        if (!(expected instanceof Failed expectedError
+                && actual instanceof Failed actualError
+                && expectedError.sqlState().equals(actualError.sqlState()))) {
+            mismatchesByQuery.put(query, new Mismatch(query, "expected %s, actual %s".formatted(expected, actual)));
+        }
+    }
+
     /** Inserts rows of values in text format into both databases. */
     public void insertRows(String tableName, List<List<String>> rows) {
         execute(rows.stream()
@@ -163,7 +186,7 @@ public final class ViewComparison implements AutoCloseable {
         if (expected instanceof Succeeded succeeded && !succeeded.rows().isEmpty()) {
             nonemptyQueries.add(query);
         }
-        ResultComparator.findDifference(expected, actual)
+        ResultComparator.findDifference(expected, actual, comparesScales)
                 .ifPresent(difference ->
                         mismatchesByQuery.putIfAbsent(query, new Mismatch(query, stepName + ": " + difference)));
     }

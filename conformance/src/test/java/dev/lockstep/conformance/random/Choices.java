@@ -9,12 +9,12 @@ import java.util.stream.Stream;
  * The random decisions of a generator. Constants come from their own sequence, so that one structure seed with several
  * constant seeds gives a family of queries that differ only in their constants.
  */
-final class Choices {
+public final class Choices {
     private final SplittableRandom structure;
     private final SplittableRandom constants;
     private int nameCount;
 
-    Choices(long structureSeed, long constantSeed) {
+    public Choices(long structureSeed, long constantSeed) {
         structure = new SplittableRandom(structureSeed);
         constants = new SplittableRandom(constantSeed).split();
     }
@@ -24,15 +24,15 @@ final class Choices {
     }
 
     /** Returns a number from {@code lowest} through {@code highest}. */
-    int pickNumber(int lowest, int highest) {
+    public int pickNumber(int lowest, int highest) {
         return structure.nextInt(lowest, highest + 1);
     }
 
-    boolean isChosen(int percent) {
+    public boolean isChosen(int percent) {
         return structure.nextInt(100) < percent;
     }
 
-    <T> T pickElement(List<T> elements) {
+    public <T> T pickElement(List<T> elements) {
         return elements.get(structure.nextInt(elements.size()));
     }
 

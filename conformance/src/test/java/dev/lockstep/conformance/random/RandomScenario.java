@@ -47,6 +47,7 @@ final class RandomScenario {
         int nonemptyQueryCount = 0;
         try (ViewComparison comparison =
                 new ViewComparison(choices.pickNumber(2, 5), choices.pickElement(List.of(2, 64, 2048)))) {
+            comparison.ignoreScales();
             runSteps(comparison);
             comparison.getMismatches().forEach(mismatch -> failures.add(name + " " + mismatch));
             nonemptyQueryCount = comparison.getNonemptyQueryCount();

@@ -39,6 +39,7 @@ public final class Calls {
             case String _ when name.equals("nullif") && count == 2 -> bindNullIf(arguments);
             case String _ when name.equals("concat") && count > 0 -> bindConcat(arguments, EMPTY_TEXT);
             case String _ when name.equals("concat_ws") && count > 1 -> bindConcatWithSeparator(arguments);
+            case String _ when name.equals("substr") && count > 1 -> bindSubstr(arguments);
             case String _
             when name.equals("date") && count == 1 ->
                 Coercions.coerce(arguments.getFirst(), DataType.DATE, CoercionContext.EXPLICIT);
@@ -53,6 +54,10 @@ public final class Calls {
         if (operands.size() == 1) {
             return switch (symbol) {
                 case "-" -> bind(ScalarFunction.NEGATE, operands);
+                case "|/" ->
+                    bind(
+                            ScalarFunction.SQRT,
+                            Coercions.coerce(operands.getFirst(), DataType.DOUBLE, CoercionContext.IMPLICIT));
                 case "~" -> bind(ScalarFunction.BIT_NOT, operands);
                 case "+" ->
                     Coercions.convert(
@@ -84,6 +89,10 @@ public final class Calls {
             case GREATEST, LEAST -> bindExtremum(function, arguments);
             case CONCATENATE -> bindOverload(function, convertConcatenationOperands(arguments));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> bindArithmetic(function, arguments);
+            case ROUND, TRUNC, CEIL, FLOOR, SIGN, DIV ->
+                bindOverload(
+                        function,
+                        arguments.stream().map(ScaledValue::ignoreScale).toList());
             default -> bindOverload(function, arguments);
         };
         return SessionZones.foldWithoutZone(call);
@@ -154,7 +163,7 @@ public final class Calls {
     /** Arithmetic on reals runs on doubles. Rounding that result gives the correctly rounded real. */
     private static Expression bindArithmetic(ScalarFunction function, List<Expression> operands) {
         if (!areReals(operands)) {
-            return bindOverload(function, operands);
+            return ScaledValue.inferStaticScale(bindOverload(function, operands));
         }
         return Coercions.convert(
                 ConstantFolder.foldNode(bindOverload(function, Coercions.unify(operands, function.getDisplayName()))),
@@ -180,7 +189,8 @@ public final class Calls {
         if (types.size() != 2 || !Coercions.haveCommonType(types.getFirst(), types.getLast())) {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
         }
-        List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
+        List<Expression> resolved = Coercions.resolveUnknownOperands(
+                operands.stream().map(ScaledValue::ignoreScale).toList(), function.getDisplayName());
         DataType common = findComparisonType(resolved, function.getDisplayName());
         return Lists.transform(
                 resolved,
@@ -205,6 +215,13 @@ public final class Calls {
         return Coercions.unify(operands, function.name()).stream()
                 .reduce((left, right) -> ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type())))
                 .orElseThrow(() -> OverloadResolver.createUndefinedError(function.getDisplayName(), List.of()));
+    }
+
+    /** Unlike {@code substring}, {@code substr} takes no pattern. */
+    private static Expression bindSubstr(List<Expression> arguments) {
+        List<Expression> converted = new ArrayList<>(arguments);
+        converted.set(1, Coercions.coerce(arguments.get(1), DataType.INTEGER, CoercionContext.IMPLICIT));
+        return bind(ScalarFunction.SUBSTRING, converted);
     }
 
     /** The result has the type of the first operand after conversion for {@code =}, which never changes its scale. */

@@ -84,7 +84,7 @@ public final class Coercions {
 
     /**
      * Returns the type to which all {@code types} convert implicitly; text if all are unknown. Numerics take the
-     * largest static scale.
+     * largest static scale, which keeps their values but not their scales.
      *
      * @param construct names the construct, such as UNION, in the error message
      */
@@ -100,11 +100,16 @@ public final class Coercions {
         return common.kind() == TypeKind.UNKNOWN ? DataType.TEXT : common;
     }
 
-    /** Converts all operands to their common type. Unlike {@link #findCommonType}, it sees the scale of '1.25'. */
+    /** Converts all operands to their common type. Each numeric keeps its scale, so different static scales give none. */
     public static List<Expression> unify(List<? extends Expression> operands, String construct) {
         List<Expression> resolved = resolveUnknownOperands(operands, construct);
         DataType common = findCommonType(getTypes(resolved), construct);
-        return List.copyOf(Lists.transform(resolved, operand -> convert(operand, common)));
+        boolean changesScale = common.kind() == TypeKind.NUMERIC
+                && resolved.stream()
+                        .anyMatch(operand -> Math.max(0, operand.type().scale()) != common.scale()
+                                && !(operand instanceof Literal literal && literal.value() == null));
+        return List.copyOf(
+                Lists.transform(resolved, operand -> convert(operand, changesScale ? DataType.NUMERIC : common)));
     }
 
     static boolean haveCommonType(DataType left, DataType right) {
@@ -166,7 +171,9 @@ public final class Coercions {
             return new Literal(
                     value instanceof Long integer && !target.isInteger() ? BigDecimal.valueOf(integer) : value, target);
         }
-        return SessionZones.foldWithoutZone(new Cast(operand, target));
+        Expression source =
+                target.isFixedPoint() || target.isFloatingPoint() ? ScaledValue.ignoreScale(operand) : operand;
+        return source.type().equals(target) ? source : SessionZones.foldWithoutZone(new Cast(source, target));
     }
 
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */

@@ -50,6 +50,7 @@ final class NumericScales {
         }
         return switch (TemporalField.getByName(name)) {
             case EPOCH -> sourceType.kind() == TypeKind.DATE ? 0 : 6;
+            case JULIAN -> DataType.UNSPECIFIED;
             case SECOND -> 6;
             case MILLISECOND -> 3;
             default -> 0;

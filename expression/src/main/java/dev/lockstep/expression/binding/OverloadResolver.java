@@ -45,7 +45,9 @@ final class OverloadResolver {
     }
 
     static LockstepException createUndefinedError(String name, List<DataType> argumentTypes) {
-        return createError(name, argumentTypes, "does not exist");
+        return MissingFunctions.contains(name, argumentTypes)
+                ? createError(ErrorCode.FEATURE_NOT_SUPPORTED, name, argumentTypes, "is not supported")
+                : createError(ErrorCode.UNDEFINED_FUNCTION, name, argumentTypes, "does not exist");
     }
 
     private Overload selectCandidate() {
@@ -65,7 +67,11 @@ final class OverloadResolver {
         }
         keepUniformSignature();
         if (candidates.size() > 1) {
-            throw createError(function.getDisplayName(), argumentTypes, "is not unique; add explicit type casts");
+            throw createError(
+                    ErrorCode.UNDEFINED_FUNCTION,
+                    function.getDisplayName(),
+                    argumentTypes,
+                    "is not unique; add explicit type casts");
         }
         return candidates.getFirst();
     }
@@ -126,11 +132,12 @@ final class OverloadResolver {
         return Overload.getParameterKind(argumentTypes.get(index));
     }
 
-    private static LockstepException createError(String name, List<DataType> argumentTypes, String problem) {
+    private static LockstepException createError(
+            ErrorCode code, String name, List<DataType> argumentTypes, String problem) {
         List<String> typeNames =
                 argumentTypes.stream().map(type -> type.kind().getSqlName()).toList();
         return new LockstepException(
-                ErrorCode.UNDEFINED_FUNCTION,
+                code,
                 Character.isLetter(name.charAt(0))
                         ? "function %s(%s) %s".formatted(name, String.join(", ", typeNames), problem)
                         : "operator %s: %s".formatted(problem, String.join(" " + name + " ", typeNames)));

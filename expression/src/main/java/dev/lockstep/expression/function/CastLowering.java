@@ -28,10 +28,7 @@ final class CastLowering {
         return switch (target.kind()) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC -> lowerToExactNumber(operand, target);
             case REAL ->
-                invokeCast(
-                                "roundToReal",
-                                source.kind() == TypeKind.DOUBLE ? operand : new Cast(operand, DataType.DOUBLE),
-                                target)
+                invokeCast(source.kind() == TypeKind.DOUBLE ? "roundToReal" : "convertDecimalToReal", operand, target)
                         .withFallible(true);
             case DOUBLE ->
                 source.kind() == TypeKind.REAL
@@ -81,8 +78,10 @@ final class CastLowering {
                             target)
                     .withFallible(true);
         }
-        if (!source.isFixedPoint() || !target.isFixedPoint()) {
-            return invokeCast("keepDecimal", operand, target);
+        if (!source.isFixedPoint()) {
+            return invokeCast("convertToStaticScale", operand, target, scale);
+        } else if (!target.isFixedPoint()) {
+            return invokeCast("convertFromStaticScale", operand, target, FixedPointLowering.getScale(source));
         }
         int scaleDelta = scale - FixedPointLowering.getScale(source);
         if (scaleDelta != 0 && Math.abs(scaleDelta) <= FixedPoint.MAX_LONG_DIGITS) {

@@ -1,16 +1,20 @@
 package dev.lockstep.expression.function;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.DecimalWords;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.IntegerWords;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.text.TextInput;
 import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.expression.value.Decimals;
+import dev.lockstep.expression.value.FixedPoint;
 import dev.lockstep.expression.value.SqlTimeZone;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -29,9 +33,41 @@ public final class Casts {
         return word;
     }
 
-    /** Decoding the operand and encoding the result do the conversion. */
-    public static BigDecimal keepDecimal(BigDecimal value) {
-        return value;
+    /** Converts a word with the static scale {@code scale} to one that carries its scale. */
+    public static long convertFromStaticScale(long word, int scale, ValuePool pool) {
+        boolean isInline =
+                scale <= DecimalWords.MAX_INLINE_SCALE && word >> DecimalWords.MAX_INLINE_UNSCALED_BITS == word >> 63;
+        return isInline
+                ? word << DecimalWords.SCALE_BITS | scale
+                : DecimalWords.fromBigDecimal(new BigDecimal(IntegerWords.toBigInteger(word, pool), scale), pool);
+    }
+
+    /** Rounds a word that carries its scale to the static scale {@code scale}. */
+    public static long convertToStaticScale(long word, int scale, ValuePool pool) {
+        return Words.isInline(word)
+                ? FixedPoint.rescale(
+                        word >> DecimalWords.SCALE_BITS, scale - ((int) word & DecimalWords.MAX_INLINE_SCALE), pool)
+                : Values.fromBigDecimal(
+                        Decimals.decode(word, DataType.NUMERIC, pool), DataType.numericWithScale(scale), pool);
+    }
+
+    /** Converts a word with the scale {@code staticScale} to one that carries {@code scale}. */
+    public static long reduceToScale(long word, int scale, int staticScale, ValuePool pool) {
+        return convertFromStaticScale(FixedPoint.rescale(word, scale - staticScale, pool), scale, pool);
+    }
+
+    @SqlFunction(value = ScalarFunction.SHORTEST_DECIMAL, fallible = false)
+    public static BigDecimal findShortestDecimal(double value) {
+        return Double.isFinite(value) ? BigDecimal.valueOf(value) : BigDecimal.ZERO;
+    }
+
+    /** Rounds once; going through a double would round twice. */
+    public static double convertDecimalToReal(BigDecimal value) {
+        float result = value.floatValue();
+        if (Float.isInfinite(result) || (result == 0 && value.signum() != 0)) {
+            throw DoubleFunctions.createRangeError();
+        }
+        return result;
     }
 
     public static long parseText(long text, DataType target, ValuePool pool) {

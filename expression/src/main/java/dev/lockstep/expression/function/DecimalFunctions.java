@@ -5,10 +5,12 @@ import dev.lockstep.core.IntegerWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /**
@@ -110,6 +112,29 @@ public final class DecimalFunctions {
                 new BigDecimal(IntegerWords.toBigInteger(dividend, pool), dividendScale),
                 new BigDecimal(IntegerWords.toBigInteger(divisor, pool), divisorScale));
         return Values.fromBigDecimal(quotient, DataType.numericWithScale(resultScale), pool);
+    }
+
+    /** Runs Euclid's algorithm itself, because {@link BigInteger#gcd} cannot be interrupted. */
+    @SqlFunction(value = ScalarFunction.GCD, fallible = false)
+    public static BigDecimal computeGcd(BigDecimal left, BigDecimal right) {
+        int scale = Math.max(left.scale(), right.scale());
+        BigInteger divisor = left.movePointRight(scale).toBigInteger();
+        BigInteger remainder = right.movePointRight(scale).toBigInteger();
+        while (remainder.signum() != 0) {
+            WorkBudget.chargeCurrent(remainder.bitLength());
+            BigInteger next = divisor.remainder(remainder);
+            divisor = remainder;
+            remainder = next;
+        }
+        return new BigDecimal(divisor.abs(), scale);
+    }
+
+    @SqlFunction(ScalarFunction.LCM)
+    public static BigDecimal computeLcm(BigDecimal left, BigDecimal right) {
+        BigDecimal divisor = computeGcd(left, right);
+        return divisor.signum() == 0
+                ? divisor
+                : multiply(divideTruncated(left, divisor), right).abs().setScale(divisor.scale());
     }
 
     @SqlFunction(value = ScalarFunction.SIGN, fallible = false)

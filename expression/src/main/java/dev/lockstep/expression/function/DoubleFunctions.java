@@ -2,8 +2,10 @@ package dev.lockstep.expression.function;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.Decimals;
+import dev.lockstep.expression.value.FixedPoint;
 
 /** Functions of doubles. StrictMath gives every replica the same bits. */
 public final class DoubleFunctions {
@@ -154,6 +156,27 @@ public final class DoubleFunctions {
     @SqlFunction(ScalarFunction.RADIANS)
     public static double convertToRadians(double degrees) {
         return multiply(degrees, RADIANS_PER_DEGREE);
+    }
+
+    @SqlFunction(value = ScalarFunction.WIDTH_BUCKET, types = "double, double, double, integer -> integer")
+    public static long getBucket(double value, double first, double last, int bucketCount, ValuePool pool) {
+        checkBuckets(
+                bucketCount, Double.isFinite(first) && Double.isFinite(last) && first != last && !Double.isNaN(value));
+        if (first < last ? value < first : value > first) {
+            return 0;
+        }
+        boolean isBeyondLast = first < last ? value >= last : value <= last;
+        long bucket = isBeyondLast ? bucketCount + 1L : (long) (bucketCount * (value - first) / (last - first) + 1);
+        return FixedPoint.checkBits(bucket, Integer.SIZE, pool);
+    }
+
+    static void checkBuckets(int bucketCount, boolean hasValidBounds) {
+        if (bucketCount <= 0 || !hasValidBounds) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_WIDTH_BUCKET_ARGUMENT,
+                    "width_bucket needs a number, two different finite bounds and a positive count=%d",
+                    bucketCount);
+        }
     }
 
     static LockstepException createRangeError() {

@@ -54,6 +54,13 @@ final class FixedPointLowering {
             return CastLowering.lowerCast(
                     new Call(function, call.arguments(), DataType.numericWithScale(0)), call.type());
         }
+        if (function == ScalarFunction.MULTIPLY
+                && call.arguments().stream().allMatch(FixedPointLowering::isUnboundedInteger)) {
+            // Repeated squaring doubles the digits each time. With a fraction, the product soon has no static scale and
+            // is checked.
+            return Invocation.create(FixedPoint.class, "multiplyChecked", call.type(), call.arguments())
+                    .withFallible(true);
+        }
         List<Expression> operands = function == ScalarFunction.MULTIPLY
                 ? call.arguments()
                 : call.arguments().stream()
@@ -95,6 +102,12 @@ final class FixedPointLowering {
         return operand instanceof Literal(BigDecimal value, DataType _)
                 ? new Literal(value, type)
                 : new Cast(operand, type);
+    }
+
+    private static boolean isUnboundedInteger(Expression operand) {
+        return operand.type().equals(DataType.numericWithScale(0))
+                && !(operand instanceof Literal)
+                && !(operand instanceof Cast cast && cast.operand().type().isInteger());
     }
 
     private static boolean areFixedPoint(List<Expression> operands) {

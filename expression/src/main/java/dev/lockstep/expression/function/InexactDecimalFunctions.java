@@ -9,6 +9,7 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.Function;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 /** Roots, powers and logarithms of numerics, at the result scales of PostgreSQL 15. */
 public final class InexactDecimalFunctions {
     private static final int GUARD_DIGITS = 12;
+    private static final long WORK_UNITS_PER_SQUARED_DIGIT = 50;
 
     /** Bounds the digits before the point of a result, and so the time of one call. */
     private static final int MAX_RESULT_EXPONENT = 2_606;
@@ -33,7 +35,20 @@ public final class InexactDecimalFunctions {
     public static BigDecimal computeSquareRoot(BigDecimal value) {
         DoubleFunctions.checkPowerDomain(false, value.signum() < 0);
         int exponent = 2 * Decimals.getGroupWeight(value) + 1;
-        return roundResult(value::sqrt, exponent, Decimals.selectScale(exponent, value.scale()));
+        return roundSquareRoot(value, Decimals.selectScale(exponent, value.scale()));
+    }
+
+    @SqlFunction(ScalarFunction.SQRT_AT_SCALE)
+    public static BigDecimal computeSquareRootAtScale(BigDecimal value) {
+        DoubleFunctions.checkPowerDomain(false, value.signum() < 0);
+        return roundSquareRoot(value, value.scale());
+    }
+
+    /** Rounds the root that is truncated after one more digit, which equals rounding the exact root. */
+    private static BigDecimal roundSquareRoot(BigDecimal value, int scale) {
+        BigInteger truncated =
+                value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
+        return new BigDecimal(truncated, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
     @SqlFunction(ScalarFunction.EXP)
@@ -81,6 +96,12 @@ public final class InexactDecimalFunctions {
         BigDecimal magnitude = base.abs();
         int exponent =
                 (int) (computeLogarithm(magnitude, ESTIMATE).multiply(power).doubleValue() * LOG10_OF_E);
+        if (isSmallInteger && exponent > MAX_RESULT_EXPONENT && exponent < Decimals.MAX_INTEGER_DIGITS) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a power with more than %d digits is not supported",
+                    MAX_RESULT_EXPONENT + 1);
+        }
         int scale = isSmallInteger
                 ? Decimals.selectScale(0, base.scale())
                 : Decimals.selectScale(Math.max(exponent, -MAX_RESULT_EXPONENT), Math.max(base.scale(), power.scale()));
@@ -96,14 +117,7 @@ public final class InexactDecimalFunctions {
 
     @SqlFunction(value = ScalarFunction.WIDTH_BUCKET, types = "numeric, numeric, numeric, integer -> integer")
     public static long getBucket(BigDecimal value, BigDecimal first, BigDecimal last, int bucketCount, ValuePool pool) {
-        if (bucketCount <= 0 || first.compareTo(last) == 0) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_WIDTH_BUCKET_ARGUMENT,
-                    "width_bucket needs a positive count=%d and different bounds=(%s, %s)",
-                    bucketCount,
-                    first,
-                    last);
-        }
+        DoubleFunctions.checkBuckets(bucketCount, first.compareTo(last) != 0);
         BigDecimal count = BigDecimal.valueOf(bucketCount);
         BigDecimal index = Decimals.divide(value.subtract(first).multiply(count), last.subtract(first));
         long bucket = value.compareTo(first) == first.compareTo(last)
@@ -120,6 +134,7 @@ public final class InexactDecimalFunctions {
             return BigDecimal.valueOf(0, scale);
         }
         MathContext context = new MathContext(Math.max(0, exponent + scale) + GUARD_DIGITS);
+        WorkBudget.chargeCurrent(WORK_UNITS_PER_SQUARED_DIGIT * context.getPrecision() * context.getPrecision());
         return computation.apply(context).setScale(scale, RoundingMode.HALF_UP);
     }
 

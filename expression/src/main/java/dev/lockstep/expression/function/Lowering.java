@@ -33,6 +33,13 @@ public final class Lowering {
             case LEAST -> invokeComparator("selectLeast", call).asNonStrict();
             case NORMALIZE -> invokeComparator("normalize", call);
             case HASH_BUCKET -> invokeLogic("computeHashBucket", call);
+            case WITH_SCALE ->
+                Invocation.create(
+                        Casts.class,
+                        "reduceToScale",
+                        call.type(),
+                        call.arguments(),
+                        FixedPointLowering.getScale(call.arguments().getFirst().type()));
             case BOUND_FROM_DATE -> invokeClockBounds("convertDate", call);
             case BOUND_AT_DISTANCE ->
                 invokeClockBounds(call.type().kind() == TypeKind.DATE ? "addDayDistance" : "addIntervalDistance", call)

@@ -19,8 +19,10 @@ public final class NumberTemplate {
 
     @SqlFunction(
             value = ScalarFunction.TO_CHAR,
-            types = {"numeric, text -> text", "integer, text -> text", "bigint, text -> text"})
+            types = {"numeric, text -> text", "smallint, text -> text", "integer, text -> text", "bigint, text -> text"
+            })
     public static String formatNumber(BigDecimal value, String template) {
+        TextLimits.checkTemplateLength(template);
         Matcher parts = TEMPLATE.matcher(Ascii.toUpperCase(template));
         if (!parts.matches()) {
             throw LockstepException.format(

@@ -8,6 +8,7 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.SqlTimeZone;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ public enum Representation {
     DECIMAL(
             BigDecimal.class,
             TypeKind.NUMERIC,
-            "dev.lockstep.core.Values.toBigDecimal($value, $type, pool)",
+            "dev.lockstep.expression.value.Decimals.decode($value, $type, pool)",
             "dev.lockstep.expression.function.Representation.encodeDecimal($value, $type, pool)"),
     INTERVAL(
             Interval.class,
@@ -83,7 +84,8 @@ public enum Representation {
             case INTEGER -> Integer.valueOf((int) word);
             case BOOLEAN -> Boolean.valueOf(word != Words.FALSE);
             case ZONE -> SqlTimeZone.fromWord(word, pool);
-            case DOUBLE, TEXT, DECIMAL, INTERVAL -> requireNonNull(Values.toObject(word, getDecodedType(type), pool));
+            case DECIMAL -> Decimals.decode(word, type, pool);
+            case DOUBLE, TEXT, INTERVAL -> requireNonNull(Values.toObject(word, type, pool));
         };
     }
 
@@ -99,9 +101,5 @@ public enum Representation {
     /** Encodes a numeric result, where {@code null} is SQL NULL. */
     public static long encodeDecimal(@Nullable BigDecimal value, DataType type, ValuePool pool) {
         return value == null ? Words.NULL : Values.fromBigDecimal(value, type, pool);
-    }
-
-    private static DataType getDecodedType(DataType type) {
-        return type.isInteger() ? DataType.numericWithScale(0) : type;
     }
 }

@@ -158,8 +158,12 @@ public final class TemporalArithmetic {
             value = ScalarFunction.AGE,
             types = {"timestamp, timestamp -> interval", "timestamptz, timestamptz -> interval"})
     public static Interval computeAge(long end, long start, SqlTimeZone zone) {
-        long earlierTime = zone.toLocal(requireFinite(Math.min(start, end)));
-        long laterTime = zone.toLocal(requireFinite(Math.max(start, end)));
+        if (Words.isInfinite(start) || Words.isInfinite(end)) {
+            throw new LockstepException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "age of an infinite timestamp is not supported");
+        }
+        long earlierTime = zone.toLocal(Math.min(start, end));
+        long laterTime = zone.toLocal(Math.max(start, end));
         LocalDate earlier = DateTimes.toLocalDate(earlierTime);
         LocalDate later = DateTimes.toLocalDate(laterTime);
         long micros = DateTimes.getMicrosOfDay(laterTime) - DateTimes.getMicrosOfDay(earlierTime);
@@ -243,7 +247,7 @@ public final class TemporalArithmetic {
     }
 
     private static boolean fitsInteger(double value) {
-        return value >= Integer.MIN_VALUE && value <= Integer.MAX_VALUE;
+        return value >= Integer.MIN_VALUE && value < 0x1p31;
     }
 
     private static double roundToMillionths(double value) {

@@ -38,7 +38,10 @@ public final class TemporalConstructors {
             types = {"integer, integer, integer, integer, integer, double -> timestamptz"})
     public static long makeTimestampInZone(
             int year, int month, int day, int hour, int minute, double seconds, SqlTimeZone zone) {
-        long secondMicros = Double.isNaN(seconds) ? -1 : (long) Math.rint(seconds * DateTimes.MICROS_PER_SECOND);
+        long secondMicros = (long) Math.rint(seconds * DateTimes.MICROS_PER_SECOND);
+        if (Double.isNaN(seconds) || secondMicros > DateTimes.MICROS_PER_MINUTE) {
+            throw LockstepException.format(ErrorCode.DATETIME_OUT_OF_RANGE, "seconds=%s is out of range", seconds);
+        }
         return zone.toUtc(
                 DateTimes.toLocalTime(makeDate(year, month, day), DateTimes.toMicrosOfDay(hour, minute, secondMicros)));
     }

@@ -37,6 +37,11 @@ public final class TemporalFieldFunctions {
         return !Words.isInfinite(word);
     }
 
+    @SqlFunction(value = ScalarFunction.ISFINITE, fallible = false)
+    public static boolean isFiniteInterval(Interval interval) {
+        return true;
+    }
+
     @SqlFunction(
             value = ScalarFunction.DATE_TRUNC,
             types = {

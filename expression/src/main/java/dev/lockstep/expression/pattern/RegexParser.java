@@ -53,6 +53,9 @@ final class RegexParser {
     }
 
     private void parseEmbeddedOptions() {
+        if (isLiteral && (ignoresWhitespace || dotExcludesNewline || anchorsMatchLines)) {
+            throw PatternReader.createError("the flag q excludes the flags m, n, p, w and x");
+        }
         isLiteral = isLiteral || (!reader.accept("***:") && reader.accept("***="));
         if (!isLiteral && Character.isLetter(reader.peek(2)) && reader.accept("(?")) {
             while (!reader.accept(")")) {

@@ -127,8 +127,9 @@ final class SubexpressionBuilder {
                     suffixLengths = subject.findMatchLengths(remaining, end, index);
                 }
                 lastStart = index;
-                index += selectLength(
-                        subject.findMatchLengths(single, index, end), suffixLengths, end - index, part.preference());
+                BitSet lengths = subject.findMatchLengths(single, index, end);
+                lengths.clear(0);
+                index += selectLength(lengths, suffixLengths, end - index, part.preference());
             }
             part.locateGroups(subject, lastStart, end, bounds);
         };

@@ -1,6 +1,7 @@
 package dev.lockstep.expression.text;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -22,10 +23,10 @@ final class DateTimeParser {
             + "|(?<first>\\d{1,7}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(?<second>\\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?"
             + "[-/., ]+(?<third>\\d{1,7})";
     private static final String TIME = "(?<hour>\\d\\d?(?=:)|\\d\\d)(?<colon>:?)(?<minute>(?<=:)\\d\\d?|\\d\\d)"
-            + "(?:\\k<colon>(?<seconds>(?:(?<=:)\\d\\d?|\\d\\d)(?:\\.\\d*)?))? *(?<meridiem>[ap]m(?![a-z]))?";
+            + "(?:\\k<colon>(?<seconds>(?<=:)\\d\\d?|\\d\\d)(?<fraction>\\.\\d*)?)? *(?<meridiem>[ap]m(?![a-z]))?";
     private static final String ZONE =
             "(?<sign>[-+]) *(?<offsetHours>\\d\\d?)(?::?(?<offsetMinutes>(?<=:)\\d\\d?|\\d\\d))?"
-                    + "(?::(?<offsetSeconds>\\d\\d))?|(?!(?:bc|ad)$)(?<zone>[a-z][-+:\\w/]*)";
+                    + "(?::(?<offsetSeconds>\\d\\d?))?|(?!(?:bc|ad)$)(?<zone>[a-z][-+:\\w/]*)";
     private static final Pattern RELATIVE_TIME = Pattern.compile("(?:now|today|tomorrow|yesterday)\\b.*");
     private static final Pattern DATE_TIME = Pattern.compile("(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?(?:" + DATE
             + ")(?: (?<dateEra>bc))?(?:(?:t|,? +)" + TIME + ")? *(?:" + ZONE + ")? *(?<era>bc|ad)?");
@@ -133,9 +134,10 @@ final class DateTimeParser {
             }
             hour = hour % 12 + (meridiem.equals("pm") ? 12 : 0);
         }
-        String seconds = fields.group("seconds");
-        double secondMicros = seconds == null ? 0 : Double.parseDouble(seconds) * DateTimes.MICROS_PER_SECOND;
-        return DateTimes.toMicrosOfDay(hour, parseOptionalField("minute"), (long) Math.rint(secondMicros));
+        double fraction = Double.parseDouble("0" + Strings.nullToEmpty(fields.group("fraction")));
+        long secondMicros = parseOptionalField("seconds") * DateTimes.MICROS_PER_SECOND
+                + (long) Math.rint(fraction * DateTimes.MICROS_PER_SECOND);
+        return DateTimes.toMicrosOfDay(hour, parseOptionalField("minute"), secondMicros);
     }
 
     private SqlTimeZone parseZone(SqlTimeZone defaultZone) {

@@ -7,28 +7,33 @@ import dev.lockstep.core.Interval;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.TemporalField;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Parses intervals in PostgreSQL's verbose form, the SQL standard's form and ISO 8601's form with designators. */
+/**
+ * Parses intervals in PostgreSQL's verbose form, the SQL standard's form and ISO 8601's form with designators. Fractions
+ * are doubles, so that they round as in PostgreSQL.
+ */
 final class IntervalParser {
-    private static final String NUMBER = "[-+]?(?:\\d+\\.?\\d*|\\.\\d+)";
-    private static final Pattern COMPONENT = Pattern.compile("\\G[ ,]*(?:"
-            + "(?<timeSign>[-+]?)(?<hours>\\d+):(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d(?:\\.\\d*)?))?(?![\\d.])"
-            + "|(?<yearSign>[-+]?)(?<years>\\d+)-(?<months>1[01]|0?\\d)(?!\\d)"
-            + "|(?<quantity>" + NUMBER + ") *(?<unit>(?!ago)[a-z]+)?|(?<ago>ago$))");
-    private static final Pattern ISO_COMPONENT = Pattern.compile("\\G(t?)(" + NUMBER + ")([ymwdhs])");
+    private static final Pattern TOKEN = Pattern.compile(
+            "\\G[\\s,@]*+([a-z]++(?![-./])|[-+]\\s*+\\d[-\\d:.]*+|\\d++:[\\d:.]*+|\\d++-[-\\d]*+|[\\d.]++)");
+    private static final Pattern TIME =
+            Pattern.compile("(?<first>\\d+):(?<second>\\d+)(?::(?<third>\\d+))?(?<fraction>\\.\\d*)?");
+    private static final Pattern YEARS_AND_MONTHS = Pattern.compile("(\\d+)-(\\d+)");
+    private static final Pattern QUANTITY = Pattern.compile("(?=\\.?\\d)(\\d*)(\\.\\d*)?");
+    private static final Pattern ISO_COMPONENT = Pattern.compile("\\G(t?)([-+]?(?:\\d+\\.?\\d*|\\.\\d+))([ymwdhs])");
     private static final int MAX_TEXT_LENGTH = 256;
 
     private final String text;
     private final Set<TemporalField> seenUnits = EnumSet.noneOf(TemporalField.class);
-    private long months;
-    private long days;
+    private int months;
+    private int days;
     private long micros;
 
     private IntervalParser(String text) {
@@ -44,94 +49,158 @@ final class IntervalParser {
             } else if (normalized.startsWith("p")) {
                 parser.parseIso(normalized.substring(1));
             } else {
-                parser.parseComponents(normalized.startsWith("@") ? normalized.substring(1) : normalized);
+                parser.parseTokens(normalized);
             }
-            return new Interval(Math.toIntExact(parser.months), Math.toIntExact(parser.days), parser.micros);
-        } catch (ArithmeticException exception) {
+            return new Interval(parser.months, parser.days, parser.micros);
+        } catch (ArithmeticException | NumberFormatException exception) {
             throw new LockstepException(
-                    ErrorCode.DATETIME_OUT_OF_RANGE, "interval field value out of range: \"%s\"".formatted(text));
+                    ErrorCode.DATETIME_OUT_OF_RANGE,
+                    "interval field value out of range: " + TextInput.quoteValue(text));
         }
     }
 
     private void parseIso(String input) {
-        Matcher component = ISO_COMPONENT.matcher(input);
         boolean isTimePart = false;
-        do {
-            requireMatch(component);
+        for (MatchResult component : splitInput(input, ISO_COMPONENT)) {
             isTimePart |= !component.group(1).isEmpty();
             String designator = component.group(3);
-            addQuantity(component.group(2), designator.equals("m") && !isTimePart ? "month" : designator);
-        } while (component.end() < input.length());
+            double quantity = Double.parseDouble(component.group(2));
+            addQuantity(
+                    (long) quantity,
+                    quantity % 1,
+                    TemporalField.getByName(designator.equals("m") && !isTimePart ? "month" : designator));
+        }
     }
 
-    private void parseComponents(String input) {
-        Matcher component = COMPONENT.matcher(input);
-        do {
-            requireMatch(component);
-            addComponent(component, input.substring(component.end()));
-        } while (component.end() < input.length());
-    }
-
-    private void addComponent(Matcher component, String remainder) {
-        if (component.group("hours") != null) {
-            String sign = component.group("timeSign");
-            addQuantity(sign + component.group("hours"), "hour");
-            addQuantity(sign + component.group("minutes"), "minute");
-            addQuantity(sign + Objects.requireNonNullElse(component.group("seconds"), "0"), "second");
-        } else if (component.group("years") != null) {
-            addQuantity(component.group("yearSign") + component.group("years"), "year");
-            addQuantity(component.group("yearSign") + component.group("months"), "month");
-        } else if (component.group("quantity") != null) {
-            String defaultUnit = remainder.contains(":") ? "day" : "second";
-            addQuantity(component.group("quantity"), Objects.requireNonNullElse(component.group("unit"), defaultUnit));
-        } else {
-            months = -months;
-            days = -days;
+    /** Reads from the right, so that each number takes the unit after it. A number before hours or a time counts days. */
+    private void parseTokens(String input) {
+        TemporalField unit = TemporalField.SECOND;
+        boolean isNegated = false;
+        for (MatchResult match : splitInput(input, TOKEN).reversed()) {
+            String token = match.group(1);
+            if (token.equals("ago")) {
+                isNegated = true;
+                // No number may directly precede it.
+                unit = TemporalField.EPOCH;
+            } else if (Character.isLetter(token.charAt(0))) {
+                unit = TemporalField.findByName(token).orElseThrow(this::createSyntaxError);
+            } else {
+                boolean hasSign = token.startsWith("-") || token.startsWith("+");
+                unit = addNumber(hasSign ? token.substring(1).strip() : token, token.startsWith("-") ? -1 : 1, unit);
+            }
+        }
+        if (seenUnits.isEmpty()) {
+            throw createSyntaxError();
+        } else if (isNegated) {
+            months = Math.negateExact(months);
+            days = Math.negateExact(days);
             micros = Math.negateExact(micros);
         }
     }
 
-    /** Fractions of years round to months; fractions of months, weeks and days carry into the smaller fields. */
-    private void addQuantity(String number, String unitName) {
-        TemporalField unit = TemporalField.findByName(unitName).orElseThrow(this::createSyntaxError);
-        if (!seenUnits.add(unit)) {
-            throw createSyntaxError();
+    /** Adds an unsigned token, and returns the unit of a number that directly precedes it. */
+    private TemporalField addNumber(String token, int sign, TemporalField unit) {
+        if (token.contains(":")) {
+            addTime(matchToken(token, TIME), sign);
+            return TemporalField.DAY;
+        } else if (token.contains("-")) {
+            Matcher fields = matchToken(token, YEARS_AND_MONTHS);
+            long yearMonths = (long) Integer.parseInt(fields.group(1)) * DateTimes.MONTHS_PER_YEAR;
+            addQuantity(sign * (yearMonths + parseAtMost(fields.group(2), 11)), 0, TemporalField.MONTH);
+            return TemporalField.MONTH;
         }
-        BigDecimal quantity = new BigDecimal(number);
+        Matcher quantity = matchToken(token, QUANTITY);
+        addQuantity(
+                Long.parseLong((sign < 0 ? "-0" : "0") + quantity.group(1)),
+                sign * parseFraction(quantity.group(2)),
+                unit);
+        return unit == TemporalField.HOUR ? TemporalField.DAY : unit;
+    }
+
+    /** Two fields with a fraction are minutes and seconds. */
+    private void addTime(Matcher time, int sign) {
+        boolean hasHours = time.group("third") != null || time.group("fraction") == null;
+        String seconds = Objects.requireNonNullElse(time.group(hasHours ? "third" : "second"), "0");
+        // As in PostgreSQL, a time replaces the fraction of a day that follows it.
+        micros = 0;
+        addQuantity(hasHours ? sign * Long.parseLong(time.group("first")) : 0, 0, TemporalField.HOUR);
+        addQuantity(sign * parseAtMost(time.group(hasHours ? "second" : "first"), 59), 0, TemporalField.MINUTE);
+        addQuantity(sign * parseAtMost(seconds, 60), 0, TemporalField.SECOND);
+        addQuantity(sign * (long) Math.rint(parseFraction(time.group("fraction")) * 1e6), 0, TemporalField.MICROSECOND);
+        markSeen(TemporalField.MILLISECOND);
+    }
+
+    /** Fractions of years round to months; fractions of months, weeks and days carry into the smaller fields. */
+    private void addQuantity(long whole, double fraction, TemporalField unit) {
+        markSeen(unit);
+        if (unit == TemporalField.SECOND && fraction != 0) {
+            markSeen(TemporalField.MILLISECOND);
+            markSeen(TemporalField.MICROSECOND);
+        }
         switch (unit) {
-            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> addMicros(quantity, unit.getFixedLengthMicros());
-            case DAY -> addDays(quantity, 1);
-            case WEEK -> addDays(quantity, 7);
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR ->
+                addMicros(
+                        Math.multiplyExact(whole, unit.getFixedLengthMicros()), fraction * unit.getFixedLengthMicros());
+            case DAY -> addDays(whole, fraction);
+            case WEEK -> addDays(Math.multiplyExact(whole, 7), fraction * 7);
             case MONTH -> {
-                months = Math.addExact(months, quantity.toBigInteger().longValueExact());
-                addDays(quantity.remainder(BigDecimal.ONE), DateTimes.DAYS_PER_MONTH);
+                months = Math.addExact(months, Math.toIntExact(whole));
+                addDays(0, fraction * DateTimes.DAYS_PER_MONTH);
             }
-            case YEAR, DECADE, CENTURY, MILLENNIUM ->
-                months = Math.addExact(months, multiplyAndRound(quantity, unit.getLengthMonths()));
+            case YEAR, DECADE, CENTURY, MILLENNIUM -> {
+                int unitYears = unit.getLengthMonths() / DateTimes.MONTHS_PER_YEAR;
+                months = Math.toIntExact(months
+                        + (long) Math.toIntExact(whole) * unit.getLengthMonths()
+                        + (long) Math.rint(fraction * unitYears * DateTimes.MONTHS_PER_YEAR));
+            }
             default -> throw createSyntaxError();
         }
     }
 
-    private void addDays(BigDecimal quantity, int unitDays) {
-        BigDecimal dayCount = quantity.multiply(BigDecimal.valueOf(unitDays));
-        days = Math.addExact(days, dayCount.toBigInteger().longValueExact());
-        addMicros(dayCount.remainder(BigDecimal.ONE), DateTimes.MICROS_PER_DAY);
+    private void addDays(long exactDays, double furtherDays) {
+        days = Math.toIntExact((long) days + Math.toIntExact(exactDays) + (long) furtherDays);
+        addMicros(0, furtherDays % 1 * DateTimes.MICROS_PER_DAY);
     }
 
-    private void addMicros(BigDecimal quantity, long unitMicros) {
-        micros = Math.addExact(micros, multiplyAndRound(quantity, unitMicros));
+    /** Half a microsecond rounds toward zero. */
+    private void addMicros(long exactMicros, double furtherMicros) {
+        long rounded =
+                (long) furtherMicros + (Math.abs(furtherMicros % 1) > 0.5 ? (long) Math.signum(furtherMicros) : 0);
+        micros = Math.addExact(Math.addExact(micros, exactMicros), rounded);
     }
 
-    private static long multiplyAndRound(BigDecimal quantity, long factor) {
-        return quantity.multiply(BigDecimal.valueOf(factor))
-                .setScale(0, RoundingMode.HALF_EVEN)
-                .longValueExact();
+    private static double parseFraction(@Nullable String pointAndDigits) {
+        return pointAndDigits == null ? 0 : Double.parseDouble("0" + pointAndDigits);
     }
 
-    private void requireMatch(Matcher component) {
-        if (!component.find()) {
+    private static long parseAtMost(String digits, int maxValue) {
+        long value = Long.parseLong(digits);
+        if (value > maxValue) {
+            throw new ArithmeticException("field=%d exceeds %d".formatted(value, maxValue));
+        }
+        return value;
+    }
+
+    private void markSeen(TemporalField unit) {
+        if (!seenUnits.add(unit)) {
             throw createSyntaxError();
         }
+    }
+
+    private List<MatchResult> splitInput(String input, Pattern part) {
+        List<MatchResult> parts = part.matcher(input).results().toList();
+        if (parts.isEmpty() || parts.getLast().end() < input.length()) {
+            throw createSyntaxError();
+        }
+        return parts;
+    }
+
+    private Matcher matchToken(String token, Pattern pattern) {
+        Matcher matcher = pattern.matcher(token);
+        if (!matcher.matches()) {
+            throw createSyntaxError();
+        }
+        return matcher;
     }
 
     private LockstepException createSyntaxError() {

@@ -4,8 +4,8 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.DecimalWords;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.Decimals;
 import dev.lockstep.expression.value.FixedPoint;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -23,7 +23,7 @@ final class NumberFormatter {
 
     static void writeExact(long word, DataType type, ValuePool pool, ByteWriter writer) {
         if (!Words.isInline(word)) {
-            TextOutput.writeAscii(Values.toBigDecimal(word, type, pool).toPlainString(), writer);
+            TextOutput.writeAscii(Decimals.decode(word, type, pool).toPlainString(), writer);
         } else if (type.isFixedPoint()) {
             writeScaled(word, Math.max(0, type.scale()), writer);
         } else {

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 final class NumberParser {
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
     private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d+)(?:[eE][-+]?\\d{1,9})?");
-    private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[-+]?inf(?:inity)?");
+    private static final Pattern NON_FINITE = Pattern.compile("(?i)[-+]?(?:nan|inf(?:inity)?)");
     private static final int MAX_DIRECT_LENGTH = 500;
     private static final int MAX_TEXT_LENGTH = Decimals.MAX_INTEGER_DIGITS + Decimals.MAX_SCALE + 2;
 
@@ -111,7 +111,7 @@ final class NumberParser {
         if (!NON_FINITE.matcher(number).matches()) {
             throw TextInput.createSyntaxError(ErrorCode.INVALID_TEXT_REPRESENTATION, DataType.DOUBLE, text);
         }
-        if (Ascii.equalsIgnoreCase(number, "nan")) {
+        if (Ascii.toLowerCase(number).endsWith("nan")) {
             return Double.NaN;
         }
         return number.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;

@@ -102,7 +102,10 @@ public final class DateTimes {
     public static long toMicrosOfDay(int hour, int minute, long secondMicros) {
         long micros = hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + secondMicros;
         boolean isNegative = hour < 0 || minute < 0 || secondMicros < 0;
-        if (isNegative || minute > 59 || secondMicros > MICROS_PER_MINUTE || micros > MICROS_PER_DAY) {
+        if (isNegative
+                || minute > 59
+                || secondMicros >= MICROS_PER_MINUTE + MICROS_PER_SECOND
+                || micros > MICROS_PER_DAY) {
             throw new LockstepException(
                     ErrorCode.DATETIME_OUT_OF_RANGE,
                     "time field value out of range: hour=%d, minute=%d, second=%d"

@@ -1,7 +1,12 @@
 package dev.lockstep.expression.value;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -19,6 +24,20 @@ public final class Decimals {
     private static final int DIGITS_PER_GROUP = 4;
 
     private Decimals() {}
+
+    /** Decodes an operand of an integer or numeric type, and charges the work that arithmetic on a large one takes. */
+    public static BigDecimal decode(long word, DataType type, ValuePool pool) {
+        chargeWork(word, pool);
+        return Values.toBigDecimal(word, type, pool);
+    }
+
+    /** Charges the thread's {@link WorkBudget} for quadratic arithmetic on the word of an integer or numeric. */
+    public static void chargeWork(long word, ValuePool pool) {
+        if (Words.isHandle(word)) {
+            long limbCount = pool.getByteCount(word) / Integer.BYTES;
+            WorkBudget.chargeCurrent(limbCount * limbCount);
+        }
+    }
 
     /** Returns {@code value} if a numeric can hold it. */
     public static BigDecimal checkLimits(BigDecimal value) {

@@ -58,6 +58,11 @@ public final class FixedPoint {
         return isInlineProduct(left, right, product) ? product : applyBig(BigInteger::multiply, left, right, pool);
     }
 
+    /** Multiplies two whole numerics, and returns an error word if no numeric can hold the product. */
+    public static long multiplyChecked(long left, long right, ValuePool pool) {
+        return checkDigits(multiply(left, right, pool), Decimals.MAX_INTEGER_DIGITS, pool);
+    }
+
     public static long negate(long word, ValuePool pool) {
         return subtract(0, word, pool);
     }
@@ -147,6 +152,8 @@ public final class FixedPoint {
     }
 
     private static long applyBig(BinaryOperator<BigInteger> operator, long left, long right, ValuePool pool) {
+        Decimals.chargeWork(left, pool);
+        Decimals.chargeWork(right, pool);
         return IntegerWords.fromBigInteger(
                 operator.apply(IntegerWords.toBigInteger(left, pool), IntegerWords.toBigInteger(right, pool)), pool);
     }

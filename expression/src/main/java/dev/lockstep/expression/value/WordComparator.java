@@ -87,7 +87,11 @@ public enum WordComparator {
             case TEXT -> TextWords.compare(left, right, pool);
             case UUID -> Arrays.compareUnsigned(pool.getBytes(left), pool.getBytes(right));
             case INTERVAL -> Intervals.compare(Interval.fromWord(left, pool), Interval.fromWord(right, pool));
-            case DECIMAL -> DecimalWords.toBigDecimal(left, pool).compareTo(DecimalWords.toBigDecimal(right, pool));
+            case DECIMAL ->
+                Words.isInline(Math.min(left, right)) && ((left ^ right) & DecimalWords.MAX_INLINE_SCALE) == 0
+                        ? Long.compare(left, right)
+                        : Decimals.decode(left, DataType.NUMERIC, pool)
+                                .compareTo(DecimalWords.toBigDecimal(right, pool));
             case DOUBLE -> Long.compare(normalize(left, pool), normalize(right, pool));
         };
     }

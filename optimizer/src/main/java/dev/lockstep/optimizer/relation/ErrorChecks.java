@@ -29,6 +29,16 @@ public final class ErrorChecks {
         return Scalars.createPredicate(ScalarFunction.IS_NOT_DISTINCT_FROM, value, value);
     }
 
+    /** Returns the rows of {@code relation}, with a check of each of {@code columns}. */
+    public static JoinChain checkColumns(Relation relation, List<Integer> columns) {
+        return new JoinChain(
+                relation,
+                List.of(),
+                Scalars.mapAll(
+                        columns, column -> createCheck(relation.getColumns().get(column))),
+                List.of());
+    }
+
     /** Returns whether {@code predicate} is a check, which rejects no row. */
     public static boolean isCheck(Expression predicate) {
         return predicate instanceof Call call

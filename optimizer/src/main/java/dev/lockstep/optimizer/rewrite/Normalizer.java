@@ -2,6 +2,7 @@ package dev.lockstep.optimizer.rewrite;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -197,8 +198,13 @@ public final class Normalizer {
                 ? planAdditiveAggregate(aggregate.input(), keyPredicates, keys, calls)
                 : partitionedPlanner.planOrderedAggregate(aggregate.input(), keyPredicates, keys, calls);
         List<Integer> groupedColumns = Scalars.concatenate(Scalars.listIndexes(keys.size()), callColumns);
+        // An error in a key leaves the number of groups unknown. Counts and sums carry it; otherwise a check raises it.
+        boolean carriesErrors = !calls.isEmpty() && calls.stream().allMatch(CompoundOperators::isAdditive);
+        List<Integer> checkedKeys = Scalars.listIndexes(keys.size()).stream()
+                .filter(key -> !carriesErrors && !columns.contains(key))
+                .toList();
         return relations.select(
-                JoinChain.of(grouped),
+                ErrorChecks.checkColumns(grouped, checkedKeys),
                 Scalars.mapAll(columns, column -> grouped.getColumns().get(groupedColumns.indexOf(column))));
     }
 

@@ -6,7 +6,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.optimizer.relation.JoinChain;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
@@ -72,7 +72,8 @@ final class PartitionedPlanner {
                 partitionColumns, referTo(topK.ordering(), columns), topK.offset(), topK.limit(), false);
         Relation selected = relations.intern(new RelationNode.Partitioned(input, partitionColumns, operator));
         return relations.select(
-                JoinChain.of(selected), Scalars.mapAll(outputs, output -> Scalars.referTo(output, columns)));
+                ErrorChecks.checkColumns(selected, findUnusedKeys(topK.partitionKeys(), outputs, columns)),
+                Scalars.mapAll(outputs, output -> Scalars.referTo(output, columns)));
     }
 
     /** A bound on {@code row_number()} becomes a top-k, which replaces the window if the number itself is unused. */
@@ -184,7 +185,14 @@ final class PartitionedPlanner {
         List<Expression> computedColumns = Scalars.concatenate(columns, Scalars.mapAll(callColumns, allColumns::get));
         UnaryOperator<Expression> translate = expression -> Scalars.referTo(expression, computedColumns);
         return relations.select(
-                ChainBuilder.createChain(computed, List.of(), Scalars.mapAll(outputPredicates, translate)),
+                ChainBuilder.createChain(
+                        computed,
+                        List.of(),
+                        Scalars.concatenate(
+                                Scalars.mapAll(outputPredicates, translate),
+                                ErrorChecks.checkColumns(
+                                                computed, findUnusedKeys(window.partitionKeys(), outputs, columns))
+                                        .predicates())),
                 Scalars.mapAll(outputs, translate));
     }
 
@@ -194,6 +202,12 @@ final class PartitionedPlanner {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the columns of the partition keys whose errors no output would raise. */
+    private static List<Integer> findUnusedKeys(
+            List<Expression> keys, List<Expression> outputs, List<Expression> columns) {
+        return findColumns(keys.stream().filter(key -> !outputs.contains(key)).toList(), columns);
     }
 
     private static List<Integer> findColumns(List<Expression> keys, List<Expression> columns) {

@@ -75,21 +75,38 @@ public final class Plans {
     public static LogicalPlan group(LogicalPlan input, List<Expression> keys, List<AggregateCall> calls) {
         List<Expression> normalizedKeys = normalizeKeys(keys);
         List<AggregateCall> allCalls = new ArrayList<>(calls);
-        List<Integer> outputIndexes = new ArrayList<>();
+        List<Expression> outputs = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
             Expression key = keys.get(index);
-            if (key.type().isFloatingPoint() || key.equals(normalizedKeys.get(index))) {
-                outputIndexes.add(index);
-            } else {
-                outputIndexes.add(keys.size() + allCalls.size());
+            Expression output = new ColumnReference(index, key.type());
+            int nextColumn = keys.size() + allCalls.size();
+            if (key.type().isFloatingPoint()) {
+                allCalls.add(AggregateCall.of(AggregateFunction.COUNT, markUnlessNegativeZero(key), DataType.BIGINT));
+                output = restoreNegativeZero(output, new ColumnReference(nextColumn, DataType.BIGINT));
+            } else if (!key.equals(normalizedKeys.get(index))) {
                 allCalls.add(AggregateCall.of(AggregateFunction.MIN, key, key.type()));
+                output = new ColumnReference(nextColumn, key.type());
             }
+            outputs.add(output);
         }
-        IntStream.range(0, calls.size()).forEach(index -> outputIndexes.add(keys.size() + index));
         LogicalPlan aggregate = new Aggregate(input, normalizedKeys, List.copyOf(allCalls));
-        return project(
-                aggregate,
-                outputIndexes.stream().map(getColumns(aggregate)::get).toList());
+        return project(aggregate, concatenate(outputs, getColumns(aggregate, keys.size(), keys.size() + calls.size())));
+    }
+
+    /** Returns a value that is NULL exactly where the floating-point {@code value} is NULL or -0. */
+    public static Expression markUnlessNegativeZero(Expression value) {
+        Expression differs =
+                new Call(ScalarFunction.NOT_EQUAL, List.of(value, new Literal(-0.0, value.type())), DataType.BOOLEAN);
+        return restrict(differs, Expressions.TRUE);
+    }
+
+    /** Negates a group's {@code result}, which is then 0 or NULL, if {@link #markUnlessNegativeZero} marked no row. */
+    public static Expression restoreNegativeZero(Expression result, Expression markCount) {
+        return Calls.bindCase(
+                List.of(new When(
+                        Calls.bind(ScalarFunction.EQUAL, markCount, createBigint(0)),
+                        Calls.bind(ScalarFunction.NEGATE, result))),
+                result);
     }
 
     /** Removes duplicate rows by SQL equality. */

@@ -37,7 +37,8 @@ final class CallParser {
         };
     }
 
-    private FunctionCall parseGeneralCall(String name) {
+    /** Like {@link #parseCall}, but without the keyword forms. */
+    FunctionCall parseGeneralCall(String name) {
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         tokens.refuse("VARIADIC", "variadic");

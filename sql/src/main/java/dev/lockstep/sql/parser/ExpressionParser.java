@@ -215,7 +215,7 @@ final class ExpressionParser {
         }
         List<ExpressionSyntax> elements = parseExpressions();
         tokens.expect("]", ")");
-        return new QuantifiedList(symbol, isAll, left, elements);
+        return new QuantifiedList(symbol, isAll, left, elements, true);
     }
 
     private ExpressionSyntax parseIsTest(ExpressionSyntax left) {
@@ -245,7 +245,7 @@ final class ExpressionParser {
         if (tokens.accept("in")) {
             return tokens.isAtParenthesizedQuery()
                     ? new QuantifiedSubquery("=", false, left, queries.parseParenthesizedQuery())
-                    : new QuantifiedList("=", false, left, tokens.parseParenthesized(this::parseExpressions));
+                    : new QuantifiedList("=", false, left, tokens.parseParenthesized(this::parseExpressions), false);
         }
         tokens.expect("similar", "to");
         ExpressionSyntax pattern = parseArithmetic();

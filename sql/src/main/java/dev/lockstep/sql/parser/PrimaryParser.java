@@ -135,6 +135,7 @@ final class PrimaryParser {
         if (!tokens.peek().isIdentifier()) {
             throw tokens.createSyntaxError("expected an expression");
         }
+        boolean isQuoted = tokens.isAt(Kind.QUOTED_IDENTIFIER);
         String name = tokens.expectIdentifier();
         String qualifier = null;
         while (tokens.accept(".")) {
@@ -147,6 +148,9 @@ final class PrimaryParser {
         }
         if (!tokens.isAt("(")) {
             return new ColumnName(qualifier, name);
+        }
+        if (isQuoted && qualifier == null) {
+            return calls.parseGeneralCall(name);
         }
         return calls.parseCall(qualifier == null || qualifier.equals("pg_catalog") ? name : qualifier + "." + name);
     }

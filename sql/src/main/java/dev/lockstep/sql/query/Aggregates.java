@@ -12,11 +12,13 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.binding.ScaledValue;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -85,10 +87,10 @@ final class Aggregates {
         return switch (call.name()) {
             case "count" -> count(countedValue);
             case "sum" ->
-                value.type().equals(DataType.REAL)
-                        ? Coercions.coerce(createSum(countedValue), DataType.REAL, CoercionContext.EXPLICIT)
-                        : createSum(countedValue);
-            case "avg" -> Calls.bindAverage(createSum(countedValue), count(countedValue));
+                value.type().isFloatingPoint()
+                        ? sumFloatingPoint(value, countedValue)
+                        : sumKeepingScale(value, countedValue);
+            case "avg" -> Calls.bindAverage(sumKeepingScale(value, countedValue), count(countedValue));
             case "min" -> findExtremum(AggregateFunction.MIN, value);
             case "max" -> findExtremum(AggregateFunction.MAX, value);
             case "bool_and", "every" -> Expressions.not(testAny(true));
@@ -103,7 +105,24 @@ final class Aggregates {
     }
 
     private Expression count(Expression value) {
-        return primitives.create(AggregateFunction.COUNT, List.of(applyFilter(value)), DataType.BIGINT);
+        return primitives.create(
+                AggregateFunction.COUNT, List.of(applyFilter(ScaledValue.ignoreScale(value))), DataType.BIGINT);
+    }
+
+    /** An exact sum has no signed zero, but in floating point a sum of only negative zeros is negative. */
+    private Expression sumFloatingPoint(Expression value, Expression addend) {
+        Expression sum = Coercions.coerce(createSum(addend), value.type(), CoercionContext.EXPLICIT);
+        return Plans.restoreNegativeZero(sum, count(Plans.markUnlessNegativeZero(value)));
+    }
+
+    /** DISTINCT sums normalized numerics, which have lost their trailing zeros. */
+    private Expression sumKeepingScale(Expression value, Expression addend) {
+        return call.distinct() && value.type().equals(DataType.NUMERIC)
+                ? Calls.bind(
+                        ScalarFunction.ROUND,
+                        createSum(addend),
+                        findExtremum(AggregateFunction.MAX, Calls.bind(ScalarFunction.SCALE, value)))
+                : createSum(addend);
     }
 
     private Expression createSum(Expression value) {
@@ -139,7 +158,9 @@ final class Aggregates {
         } else if (call.distinct()) {
             throw SqlErrors.createUnsupported(call.name() + "(DISTINCT ...)");
         }
-        Expression value = castToNumeric(widenReal(argument));
+        boolean isFloatingPoint = argument.type().isFloatingPoint();
+        Expression value =
+                isFloatingPoint ? Calls.bind(ScalarFunction.SHORTEST_DECIMAL, argument) : castToNumeric(argument);
         Expression count = castToNumeric(count(value));
         Expression sum = createSum(value);
         Expression numerator = Calls.bind(
@@ -147,19 +168,24 @@ final class Aggregates {
         Expression degreesOfFreedom =
                 call.name().endsWith("_pop") ? count : Calls.bind(ScalarFunction.SUBTRACT, count, ONE);
         Expression variance = Calls.bind(ScalarFunction.DIVIDE, numerator, multiply(count, degreesOfFreedom));
-        Expression result = Calls.bindCase(
-                List.of(
-                        new When(Calls.bind(ScalarFunction.LESS, degreesOfFreedom, ONE), Constants.createUntyped(null)),
-                        new When(Calls.bind(ScalarFunction.EQUAL, numerator, ZERO), ZERO)),
+        List<When> exceptions = new ArrayList<>();
+        exceptions.add(new When(Calls.bind(ScalarFunction.LESS, degreesOfFreedom, ONE), Constants.createUntyped(null)));
+        if (isFloatingPoint) {
+            Expression isNonFinite = Calls.bind(
+                    ScalarFunction.GREATER,
+                    Calls.bind(ScalarFunction.ABS, argument),
+                    new Literal(Double.MAX_VALUE, DataType.DOUBLE));
+            exceptions.add(new When(
+                    Calls.bind(ScalarFunction.GREATER, count(Plans.restrict(isNonFinite, ONE)), ZERO),
+                    new Literal(Double.NaN, DataType.DOUBLE)));
+            variance = Coercions.coerce(variance, DataType.DOUBLE, CoercionContext.EXPLICIT);
+        }
+        exceptions.add(new When(Calls.bind(ScalarFunction.EQUAL, numerator, ZERO), ZERO));
+        return Calls.bindCase(
+                exceptions,
                 call.name().startsWith("stddev")
-                        ? Calls.bind(
-                                ScalarFunction.ROUND,
-                                Calls.bind(ScalarFunction.SQRT, variance),
-                                Calls.bind(ScalarFunction.SCALE, variance))
+                        ? Calls.bind(isFloatingPoint ? ScalarFunction.SQRT : ScalarFunction.SQRT_AT_SCALE, variance)
                         : variance);
-        return argument.type().isFloatingPoint()
-                ? Coercions.coerce(result, DataType.DOUBLE, CoercionContext.EXPLICIT)
-                : result;
     }
 
     /** Every aggregate skips NULL, so FILTER replaces the value of a rejected row by NULL. */

@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Resolves the names and types of a scalar expression. Subqueries, aggregates and window functions become variables. */
 final class ExpressionBinder {
@@ -66,7 +67,12 @@ final class ExpressionBinder {
     }
 
     Expression bind(ExpressionSyntax syntax) {
-        return scope.context().bindNested(() -> bindNode(syntax));
+        Supplier<Expression> binding = () -> scope.context().bindNested(() -> bindNode(syntax));
+        boolean createsVariables = syntax instanceof ScalarSubquery
+                || syntax instanceof ExistsTest
+                || syntax instanceof QuantifiedSubquery
+                || syntax instanceof CaseSyntax;
+        return createsVariables ? scope.level().bindOnce(syntax, binding) : binding.get();
     }
 
     private Expression bindNode(ExpressionSyntax syntax) {
@@ -96,10 +102,7 @@ final class ExpressionBinder {
             case RangeTest test -> bindRangeTest(test);
             case QuantifiedList list ->
                 Comparisons.applyQuantified(
-                        list.symbol(),
-                        list.isAll(),
-                        bindFields(list.operand()),
-                        list.elements().stream().map(this::bindFields).toList());
+                        list.symbol(), list.isAll(), bindFields(list.operand()), bindElements(list));
             case QuantifiedArray array -> bindQuantifiedArray(array);
             case QuantifiedSubquery subquery ->
                 new SubqueryBinder(scope).bindQuantified(subquery, bindFields(subquery.operand()));
@@ -119,6 +122,18 @@ final class ExpressionBinder {
     /** Binds the fields of a row constructor, or any other expression as a row with one field. */
     private List<Expression> bindFields(ExpressionSyntax syntax) {
         return syntax instanceof RowConstructor row ? scope.bindAll(row.fields()) : List.of(bind(syntax));
+    }
+
+    /** The elements of an array take their common type. If all are untyped, the comparison decides, as with IN. */
+    private List<List<Expression>> bindElements(QuantifiedList list) {
+        List<List<Expression>> elements =
+                list.elements().stream().map(this::bindFields).toList();
+        List<Expression> values = elements.stream().flatMap(List::stream).toList();
+        return list.isArray()
+                        && values.size() == elements.size()
+                        && values.stream().anyMatch(value -> !value.type().equals(DataType.UNKNOWN))
+                ? Coercions.unify(values, "ARRAY").stream().map(List::of).toList()
+                : elements;
     }
 
     private Expression bindOperator(OperatorCall call) {

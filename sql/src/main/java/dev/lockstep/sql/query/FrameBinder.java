@@ -56,8 +56,11 @@ final class FrameBinder {
         if (sortValues.isEmpty()) {
             return bound;
         }
-        Iterator<Expression> unified = Coercions.unify(
-                        Plans.concatenate(List.of(ordering.getFirst().expression()), sortValues), "RANGE")
+        List<Expression> values = Plans.concatenate(List.of(ordering.getFirst().expression()), sortValues);
+        DataType type =
+                Coercions.findCommonType(values.stream().map(Expression::type).toList(), "RANGE");
+        Iterator<Expression> unified = values.stream()
+                .map(value -> Coercions.coerce(value, type, CoercionContext.IMPLICIT))
                 .iterator();
         ordering = List.of(ordering.getFirst().mapExpression(_ -> unified.next()));
         return bound.mapExpressions(_ -> unified.next());

@@ -43,33 +43,36 @@ final class FromBinder {
         if (tables.isEmpty()) {
             return new FromItem(RowSource.of(scope, Plans.SINGLE_ROW, List.of()), Namespace.EMPTY);
         }
-        FromItem product = bindTable(tables.getFirst(), scope);
+        FromItem product = bindTable(tables.getFirst(), Namespace.EMPTY);
         for (TableSyntax table : tables.subList(1, tables.size())) {
-            FromItem next = bindTable(table, scope.withNamespace(product.namespace()));
+            FromItem next = bindTable(table, product.namespace());
             product = new JoinBinder(scope, product, next).bindCrossJoin();
         }
         return product;
     }
 
-    /** Binds one item; {@code lateralScope} adds the items to its left, which only LATERAL subqueries can see. */
-    private FromItem bindTable(TableSyntax table, Scope lateralScope) {
+    /** Binds one item; {@code lateralNames} holds the items to its left, which only LATERAL subqueries can see. */
+    private FromItem bindTable(TableSyntax table, Namespace lateralNames) {
         scope.context().countTableReference();
         return scope.context().bindNested(() -> switch (table) {
             case NamedTable named -> bindNamedTable(named);
             case DerivedTable derived ->
                 createItem(
                         "",
-                        QueryBinder.bindQuery(derived.query(), derived.lateral() ? lateralScope : scope),
+                        QueryBinder.bindQuery(
+                                derived.query(), derived.lateral() ? scope.withNamespace(lateralNames) : scope),
                         List.of());
             case TableFunction function ->
                 createItem(
                         function.name(),
-                        BoundQuery.of(SeriesBinder.bindSeries(function, lateralScope), List.of(function.name())),
+                        BoundQuery.of(
+                                SeriesBinder.bindSeries(function, scope.withNamespace(lateralNames)),
+                                List.of(function.name())),
                         List.of());
-            case AliasedTable aliased -> applyAlias(bindTable(aliased.table(), lateralScope), aliased);
+            case AliasedTable aliased -> applyAlias(bindTable(aliased.table(), lateralNames), aliased);
             case JoinedTable join -> {
-                FromItem left = bindTable(join.left(), lateralScope);
-                FromItem right = bindTable(join.right(), lateralScope.withNamespace(left.namespace()));
+                FromItem left = bindTable(join.left(), lateralNames);
+                FromItem right = bindTable(join.right(), lateralNames.addLateral(left.namespace()));
                 yield new JoinBinder(scope, left, right).bindJoin(join);
             }
         });

@@ -6,6 +6,9 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
@@ -44,6 +47,9 @@ final class GroupingPlanner {
                 sets.add(set);
             }
         }
+        if (sets.size() > 1 && grouping.keys().stream().anyMatch(selectList::namesRepeatedOutput)) {
+            throw SqlErrors.createUnsupported("a grouping set key that names the second of two equal output columns");
+        }
         if (keys.stream()
                 .anyMatch(key -> Variables.collect(List.of(key)).isEmpty()
                         && !sets.stream().allMatch(set -> set.contains(key)))) {
@@ -59,6 +65,7 @@ final class GroupingPlanner {
                     ErrorCode.GROUPING_ERROR,
                     "arguments to GROUPING must be grouping expressions of the associated query level");
         }
+        keys.forEach(key -> checkUnambiguous(key, laterExpressions));
         Variables.collect(laterExpressions).forEach(this::addDeterminedColumns);
         List<Expression> loweredKeys = input.lowerAll(keys);
         List<AggregateCall> calls = level.getAggregates().keySet().stream()
@@ -72,6 +79,24 @@ final class GroupingPlanner {
         values.addAll(level.getAggregates().values());
         values.addAll(level.getGroupingCalls().values());
         return input.replaceWithGroups(branches.size() == 1 ? branches.getFirst() : new UnionAll(branches), values);
+    }
+
+    /**
+     * Refuses an expression that could read either {@code key} or the keys that it is computed from, with different results.
+     * Binding adds predicates and widening casts of its own, so their presence does not show that the query names the key.
+     */
+    private void checkUnambiguous(Expression key, List<Expression> laterExpressions) {
+        boolean mayBeImplicit = key instanceof Expression.Cast cast
+                ? Coercions.canCoerce(cast.operand().type(), cast.type(), CoercionContext.IMPLICIT)
+                : key.type().equals(DataType.BOOLEAN) && !(key instanceof ColumnReference);
+        if (sets.size() > 1
+                && mayBeImplicit
+                && keys.containsAll(Variables.collect(List.of(key)))
+                && laterExpressions.stream()
+                        .anyMatch(later -> !keys.contains(later) && Expressions.containsNode(later, key::equals))) {
+            throw SqlErrors.createUnsupported(
+                    "an expression over a grouping set key that is a predicate or cast of other keys");
+        }
     }
 
     /** A column whose table's primary key is in every grouping set has one value per group, so it joins the keys. */

@@ -36,6 +36,13 @@ record Namespace(Map<String, List<NamedValue>> tables, List<NamedValue> columns)
         return new Namespace(merged, Plans.concatenate(columns, other.columns));
     }
 
+    /** Like {@link #merge}, but a table name may repeat, because the alias of an enclosing join may yet hide it. */
+    Namespace addLateral(Namespace other) {
+        Map<String, List<NamedValue>> merged = new HashMap<>(tables);
+        other.tables.forEach((alias, tableColumns) -> merged.merge(alias, tableColumns, Plans::concatenate));
+        return new Namespace(merged, Plans.concatenate(columns, other.columns));
+    }
+
     /** Returns the value that has {@code name} in {@code candidates}, or null; throws if several have. */
     static @Nullable NamedValue findUnique(List<NamedValue> candidates, String name) {
         NamedValue found = null;

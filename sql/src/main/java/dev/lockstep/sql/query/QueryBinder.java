@@ -44,7 +44,11 @@ public final class QueryBinder {
     /** Binds a top-level query and finishes its plan. */
     public static BoundQuery bind(QuerySyntax query, BindingContext context) {
         BoundQuery bound = bindQuery(query, Scope.createRoot(context, Namespace.EMPTY));
-        return new BoundQuery(context.finish(bound.plan()), bound.names(), bound.outputs(), bound.ordering());
+        return new BoundQuery(
+                ScaledSums.rewrite(context.finish(bound.plan()), context.getCatalog()),
+                bound.names(),
+                bound.outputs(),
+                bound.ordering());
     }
 
     /** Binds a query that may refer to the names in {@code scope}. */

@@ -5,11 +5,14 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.logical.WindowCall;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One SELECT while it is bound: the current clause, and the aggregates and window functions found so far. */
 final class QueryLevel {
@@ -21,6 +24,7 @@ final class QueryLevel {
     private final Map<List<Expression>, ColumnReference> groupingCalls = new LinkedHashMap<>();
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
+    private @Nullable Map<ExpressionSyntax, Expression> sharedBindings;
     private Clause clause;
     private List<SortKey> inputOrdering = List.of();
 
@@ -52,6 +56,24 @@ final class QueryLevel {
 
     void setInputOrdering(List<SortKey> ordering) {
         inputOrdering = ordering;
+    }
+
+    /** From now on, gives subqueries with equal text the same variable, so that they match as keys of GROUP BY or DISTINCT. */
+    void shareBindings() {
+        sharedBindings = new HashMap<>();
+    }
+
+    /** Returns the shared expression for {@code syntax}, or else the result of {@code binding}. */
+    Expression bindOnce(ExpressionSyntax syntax, Supplier<Expression> binding) {
+        if (sharedBindings == null) {
+            return binding.get();
+        }
+        Expression bound = sharedBindings.get(syntax);
+        if (bound == null) {
+            bound = binding.get();
+            sharedBindings.put(syntax, bound);
+        }
+        return bound;
     }
 
     Map<AggregateCall, ColumnReference> getAggregates() {

@@ -127,6 +127,13 @@ final class RowSource {
 
     /** Keeps the rows that satisfy {@code predicate}. An EXISTS or NOT EXISTS conjunct becomes a semi or anti join. */
     void filter(Expression predicate) {
+        if (isGrouped
+                && Expressions.containsNode(
+                        predicate, node -> node instanceof Expression.Connective && positions.containsKey(node))) {
+            // The operands of a key are not available by themselves.
+            filterRows(List.of(predicate));
+            return;
+        }
         Map<Boolean, List<Expression>> bySubqueryUse =
                 Expressions.splitConjuncts(predicate).stream().collect(Collectors.partitioningBy(this::hasSubquery));
         filterRows(bySubqueryUse.getOrDefault(false, List.of()));

@@ -47,6 +47,11 @@ final class SelectBinder {
         if (select.where() != null) {
             rows.filter(scope.bindCondition(select.where()));
         }
+        if (select.grouping() != null
+                || select.distinct()
+                || !select.distinctKeys().isEmpty()) {
+            level.shareBindings();
+        }
         level.setClause(Clause.HAVING);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindCondition(select.having()));
         level.setClause(Clause.SELECT_LIST);

@@ -93,6 +93,19 @@ final class SelectList {
         return isInputColumn ? scope.bind(syntax) : bindSortKey(syntax);
     }
 
+    /** Returns whether {@code syntax} is the position or first name of an output whose value an earlier output has too. */
+    boolean namesRepeatedOutput(ExpressionSyntax syntax) {
+        int index = switch (syntax) {
+            case NumberConstant number -> Integer.parseInt(number.text()) - 1;
+            case ColumnName column
+            when column.qualifier() == null
+                    && Namespace.findUnique(scope.namespace().columns(), column.name()) == null ->
+                getNames().indexOf(column.name());
+            default -> -1;
+        };
+        return index >= 0 && getValues().indexOf(columns.get(index).value()) < index;
+    }
+
     private @Nullable Expression findOutput(ExpressionSyntax syntax) {
         return switch (syntax) {
             case NumberConstant number -> {

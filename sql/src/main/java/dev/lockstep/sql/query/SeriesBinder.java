@@ -2,7 +2,9 @@ package dev.lockstep.sql.query;
 
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Interval;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
@@ -17,7 +19,9 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.sql.SqlErrors;
@@ -46,13 +50,33 @@ final class SeriesBinder {
         List<Expression> operands = convertArguments(arguments).stream()
                 .map(scope.context()::finish)
                 .toList();
+        if (operands.subList(0, 2).stream()
+                        .allMatch(bound -> bound instanceof Expression.Cast && SessionZones.needsZone(bound))
+                && operands.getLast() instanceof Literal(Interval step, DataType _)
+                && step.microseconds() == 0) {
+            // In a plain view, the calendar days are in the zone of the statement that reads the view.
+            List<Expression> localBounds = operands.subList(0, 2).stream()
+                    .map(bound -> Coercions.coerce(
+                            bound.getChildren().getFirst(), DataType.TIMESTAMP, CoercionContext.EXPLICIT))
+                    .toList();
+            LogicalPlan days = createRows(Plans.concatenate(localBounds, operands.subList(2, 3)), SqlTimeZone.UTC);
+            return Plans.project(
+                    days, List.of(new Expression.Cast(Plans.getColumns(days).getFirst(), DataType.TIMESTAMPTZ)));
+        }
+        return createRows(operands, scope.context().getZone());
+    }
+
+    private static LogicalPlan createRows(List<Expression> arguments, SqlTimeZone zone) {
+        List<Expression> operands = arguments.stream()
+                .map(argument -> Expressions.transform(argument, node -> SessionZones.applyZone(node, zone)))
+                .toList();
         DataType type = operands.getFirst().type();
         // A parameter has no value while the statement is only described.
         if (operands.stream().anyMatch(operand -> Expressions.containsNode(operand, Parameter.class::isInstance))) {
             return new ConstantRows(List.of(), List.of(type));
         }
         operands.forEach(operand -> BindingContext.requireLiteral(operand, "argument of generate_series"));
-        return new ConstantRows(generateRows(operands.get(0), operands.get(1), operands.get(2)), List.of(type));
+        return new ConstantRows(generateRows(operands.get(0), operands.get(1), operands.get(2), zone), List.of(type));
     }
 
     /** Returns the start, the stop and the step. */
@@ -68,7 +92,7 @@ final class SeriesBinder {
         }
         List<Expression> numbers = Coercions.unify(
                 Plans.concatenate(arguments, List.of(new Literal(1L, DataType.INTEGER))), "generate_series");
-        if (!numbers.getFirst().type().isFixedPoint()) {
+        if (!numbers.getFirst().type().isInteger() && numbers.getFirst().type().kind() != TypeKind.NUMERIC) {
             throw SqlErrors.createUnsupported(
                     "generate_series over " + numbers.getFirst().type());
         }
@@ -76,14 +100,16 @@ final class SeriesBinder {
     }
 
     /** The series ends at a NULL argument, after the stop, or where the next value would overflow. */
-    private static List<List<Expression>> generateRows(Expression start, Expression stop, Expression step) {
+    private static List<List<Expression>> generateRows(
+            Expression start, Expression stop, Expression step, SqlTimeZone zone) {
         Expression zero = Constants.createUntyped("0");
         if (Calls.bind(ScalarFunction.EQUAL, step, zero).equals(Expressions.TRUE)) {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
         }
         Expression value = new ColumnReference(0, start.type());
         ValuePool pool = new ValuePool();
-        Evaluator next = Evaluator.create(Calls.bind(ScalarFunction.ADD, value, step), pool);
+        Evaluator next =
+                Evaluator.create(SessionZones.applyZone(Calls.bind(ScalarFunction.ADD, value, step), zone), pool);
         Evaluator isInRange = Evaluator.create(
                 Expressions.or(
                         Expressions.and(

@@ -48,8 +48,9 @@ public sealed interface ExpressionSyntax {
     record RangeTest(ExpressionSyntax operand, ExpressionSyntax lower, ExpressionSyntax upper, boolean symmetric)
             implements ExpressionSyntax {}
 
-    /** {@code operand symbol ANY|ALL (ARRAY[elements])}; IN is {@code = ANY}. */
-    record QuantifiedList(String symbol, boolean isAll, ExpressionSyntax operand, List<ExpressionSyntax> elements)
+    /** {@code operand symbol ANY|ALL (ARRAY[elements])}; IN is {@code = ANY} without {@code isArray}. */
+    record QuantifiedList(
+            String symbol, boolean isAll, ExpressionSyntax operand, List<ExpressionSyntax> elements, boolean isArray)
             implements ExpressionSyntax {}
 
     /** {@code operand symbol ANY|ALL (array)}, where a string constant or a parameter gives the array in text format. */

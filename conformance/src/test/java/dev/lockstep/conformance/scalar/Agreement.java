@@ -1,0 +1,55 @@
+package dev.lockstep.conformance.scalar;
+
+import com.google.common.primitives.Doubles;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Decides whether a result is PostgreSQL's, or one of the refusals and roundings that docs/functions.md lists. */
+final class Agreement {
+    private static final Pattern TRANSCENDENTAL_CALL =
+            Pattern.compile("\"(pow|cbrt|exp|ln|log|a?sin|a?cos|a?tan).*|.* \\^ .*|\\|\\|/.*");
+    /** Each pattern matches {@code query => expected => actual}. */
+    private static final List<Pattern> ACCEPTED_DIFFERENCES = Stream.of(
+                    // The same SQLSTATE; for invalid text and for invalid statements, the same class.
+                    ".* => error (\\w{5}) .* => error \\1 .*",
+                    ".* => error (22\\w{3} .*\"|2200C).* => error 22.*",
+                    ".* => error 42.* => error .*",
+                    ".* => error .* => error (42|0A000).*",
+                    // Calls that only Lockstep resolves.
+                    ".*(trunc|log10|like|trim|ARRAY).* => error (42883|42725) .* => .*",
+                    // A NULL or infinite argument hides an error in another argument, in either system.
+                    ".*NULL.* => error 22.* => [\\w ]+ NULL",
+                    "(?=.*infinity).*Nowhere.* => [\\w ]+ -?infinity => error 22023 .*",
+                    ".*Feb-\\d\\dT.* => error 22007 .* => .*",
+                    // Refusals, and ranges in which PostgreSQL wraps around.
+                    ".*(NaN|Infinity)'.* => error 0A000 numeric value .*",
+                    ".* => error 0A000 function to_char.*",
+                    "SELECT \"to_char\".*(::(numeric|integer|bigint).*'(?!(FM|fm)?[90][90,G]*([.D][90]+)?')[^':]*'(::text|\\))|\\(NULL).* => error 0A000 .*",
+                    "SELECT \"timezone\".*2562047788 hours.*",
+                    ".* => numeric (NaN|-?Infinity|-?\\d{2607,}.*) => error 0A000 .*",
+                    "SELECT \"age\".*infinity.* => error 0A000 .*",
+                    "SELECT \"timezone\"\\('[^']* [^']*',.* => error 22023 .*",
+                    ".* => timestamp [a-z ]+2942[4-7]\\d-.* => error 22008 .*")
+            .map(pattern -> Pattern.compile(pattern, Pattern.DOTALL))
+            .toList();
+
+    private Agreement() {}
+
+    static boolean isAcceptable(ScalarCase scalarCase, String expected, String actual) {
+        String comparison = String.join(" => ", scalarCase.toQuery(), expected, actual);
+        return expected.equals(actual)
+                || (TRANSCENDENTAL_CALL.matcher(scalarCase.expression()).matches()
+                        && areWithinFourUlps(expected, actual))
+                || ACCEPTED_DIFFERENCES.stream()
+                        .anyMatch(pattern -> pattern.matcher(comparison).matches());
+    }
+
+    private static boolean areWithinFourUlps(String expected, String actual) {
+        Double expectedValue = Doubles.tryParse(expected.replace("double precision ", ""));
+        Double actualValue = Doubles.tryParse(actual.replace("double precision ", ""));
+        return expectedValue != null
+                && actualValue != null
+                && Math.abs(expectedValue - actualValue) <= 4 * Math.ulp(expectedValue);
+    }
+}
