@@ -49,9 +49,13 @@ final class HttpAuthentication {
     }
 
     /** A token may be in the URL if allowsUrlToken, because an EventSource cannot set headers. */
-    Principal authenticate(HttpExchange exchange, boolean allowsUrlToken) {
+    static @Nullable String findToken(HttpExchange exchange, boolean allowsUrlToken) {
         String urlToken = allowsUrlToken ? exchange.getParameters().get("access_token") : null;
-        String token = urlToken != null ? urlToken : findCredentials(exchange, "Bearer");
+        return urlToken != null ? urlToken : findCredentials(exchange, "Bearer");
+    }
+
+    Principal authenticate(HttpExchange exchange, boolean allowsUrlToken) {
+        String token = findToken(exchange, allowsUrlToken);
         if (token != null) {
             return verifyWithCatalog(catalog -> Tokens.verifyToken(token, catalog, System.currentTimeMillis()));
         }

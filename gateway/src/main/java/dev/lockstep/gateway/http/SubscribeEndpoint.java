@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.feed.FeedViews;
 import dev.lockstep.plan.catalog.Catalog;
@@ -76,9 +77,12 @@ record SubscribeEndpoint(ConnectionContext context) {
 
     private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
         ScramVerifier verifier = Authenticator.findVerifier(context.gateway().getCachedCatalog(), principal.userName());
+        String token = HttpAuthentication.findToken(exchange, true);
         try {
             while (!exchange.channel.closeFuture().awaitUninterruptibly(CHECK_INTERVAL_MILLIS)) {
-                principal.checkExpiry(System.currentTimeMillis());
+                if (token != null) {
+                    Tokens.verifyToken(token, context.gateway().getCachedCatalog(), System.currentTimeMillis());
+                }
                 Authenticator.checkPasswordUnchanged(
                         context.gateway().getCachedCatalog(), principal.userName(), verifier);
                 if (context.gateway().getStallMillis() > MAX_STALL_MILLIS) {
