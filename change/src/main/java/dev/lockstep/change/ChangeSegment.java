@@ -105,8 +105,8 @@ public final class ChangeSegment {
         return readPrefix(createReader()).header();
     }
 
-    /** Returns a copy of this segment of one transaction as a chunk of a conditional transaction. */
-    public ChangeSegment withHeader(StatementHeader header) {
+    /** Returns a copy of this segment of one transaction with another header, or with none. */
+    public ChangeSegment withHeader(@Nullable StatementHeader header) {
         ByteReader reader = createReader();
         ByteWriter writer = new ByteWriter(length + 64);
         writePrefix(readPrefix(reader).transactionCount(), header, writer);

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.gateway.feed.FeedHub;
 import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.SqlTransactionWriter;
@@ -16,6 +17,7 @@ import dev.lockstep.gateway.read.ScanRouter;
 import dev.lockstep.gateway.read.SnapshotChooser;
 import dev.lockstep.gateway.read.Timeline;
 import dev.lockstep.gateway.read.ViewStates;
+import dev.lockstep.gateway.read.WriteOutcomes;
 import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
@@ -65,6 +67,7 @@ public final class Gateway implements Backend {
     private final ScanRouter scanRouter;
     private final SnapshotChooser snapshots;
     private final IngestService ingest;
+    private final WriteOutcomes writeOutcomes;
     private final FeedHub feeds;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
@@ -82,6 +85,7 @@ public final class Gateway implements Backend {
         scanRouter = new ScanRouter(workers, timeline);
         snapshots = new SnapshotChooser(environment, sequencer::getHistory, catalogs, timeline);
         ingest = new IngestService(environment, sequencer, catalogs);
+        writeOutcomes = new WriteOutcomes(environment, workers);
         feeds = new FeedHub(
                 environment, new ClusterFeedSource(environment, catalogs, viewStates, cursors, workers, scanRouter));
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
@@ -129,6 +133,7 @@ public final class Gateway implements Backend {
     }
 
     /** Returns the newest timestamp that every worker group has completed, or 0. */
+    @Override
     public long getPublishedTimestamp() {
         return timeline.getPublishedTimestamp();
     }
@@ -201,6 +206,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<WriteOutcome> fetchWriteOutcome(long timestamp, long transactionId) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> writeOutcomes.fetchOutcome(timestamp, transactionId));
+    }
+
+    @Override
     public CompletableFuture<List<ShardStatistics>> fetchStatistics() {
         return EventLoopCalls.callOnEventLoop(environment, workers::getStatistics);
     }
@@ -213,6 +223,7 @@ public final class Gateway implements Backend {
         cursors.addTimestamp(completed);
         feeds.publishTimestamp(completed);
         timeline.publishTimestamp(completed);
+        writeOutcomes.publishTimestamp(completed);
         catalogs.releaseVersions(completed.timestamp());
         statusReporter.recordPublication(completed.timestamp());
     }

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,10 @@ class CopyTest {
     @CsvSource(delimiter = '|', textBlock = """
             h/1,a,2024-01-01/2,b,01.02.2024 | line 3, column booked: the order of day, month and year in "01.02.2024" is ambiguous
             h/1,"a/b",/x,c,                 | line 4, column id: invalid input syntax for type integer: "x"
+            Id,Who,When/1,a,/2,b,/id,payee_name,booked/3,c, | row 4 has the column names, but row 1 may be
+            Payments/1,,/id,payee_name,booked/3,c, | row 3 has the column names, but row 2 may be
+            Payments/x,a,/id,payee_name,booked/3,c, | row 3 has the column names, but row 2 may be
+            /1,a,/2,b,                      | row 2, [1, a, ], may be the header or data
             h/1,a,/2,b                      | line 3: expected 3 fields but found 2
             h/1,a,/2,"b                     | line 3: unterminated
             h/,a,                           | line 2:
@@ -82,6 +87,11 @@ class CopyTest {
             assertThat(copyIn(options, expected)).isEqualTo(500);
             assertThat(copyOut(connection, options)).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void refusesARowOfNullMarkersInsteadOfSkippingIt() {
+        assertThatThrownBy(() -> copyIn("", "1\ta\t\\N\n\\N\t\\N\t\\N\n")).hasMessageContaining("line 2: null value");
     }
 
     /** Sends tiny chunks, so that every construct is split between messages. */

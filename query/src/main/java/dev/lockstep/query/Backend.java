@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.SecretCipher;
 import java.util.List;
@@ -36,6 +37,17 @@ public interface Backend {
     default SecretCipher getSecretCipher() {
         return SecretCipher.EPHEMERAL;
     }
+
+    /** Returns the newest timestamp that can be read without waiting. */
+    long getPublishedTimestamp();
+
+    /** Returns the memory that the values which one timestamp's statements compute may take, over all shards. */
+    default long getWriteHeadroomBytes() {
+        return 1L << 30;
+    }
+
+    /** Returns the workers' outcome of a conditional transaction that was saved at {@code timestamp}. */
+    CompletableFuture<WriteOutcome> fetchWriteOutcome(long timestamp, long transactionId);
 
     /** Starts a transaction that has no producer. */
     TransactionWriter beginTransaction();

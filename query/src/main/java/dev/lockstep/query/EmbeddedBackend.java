@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.change.ChangeSegment;
@@ -14,9 +15,11 @@ import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +39,7 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     private final SegmentValidator validator = SegmentValidator.forBoundStatements();
     private Consumer<List<StepOutput>> outputListener = _ -> {};
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
+    private final Map<Long, WriteOutcome> writeOutcomes = new HashMap<>();
     private long timestamp;
 
     public EmbeddedBackend(int shardCount) {
@@ -143,6 +147,16 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     }
 
     @Override
+    public long getPublishedTimestamp() {
+        return getTimestamp();
+    }
+
+    @Override
+    public CompletableFuture<WriteOutcome> fetchWriteOutcome(long commitTimestamp, long transactionId) {
+        return callLocked(() -> requireNonNull(writeOutcomes.remove(transactionId)));
+    }
+
+    @Override
     public CompletableFuture<List<ShardStatistics>> fetchStatistics() {
         return callLocked(
                 () -> engine.getShards().stream().map(Shard::getStatistics).toList());
@@ -181,6 +195,12 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
         List<StepOutput> outputs = engine.step(timestamp, segments, catalog);
         failedViews = ViewError.listFailures(
                 outputs.stream().flatMap(output -> output.errors().stream()).toList());
+        publishOutputs(outputs);
+    }
+
+    private void publishOutputs(List<StepOutput> outputs) {
+        writeOutcomes.putAll(WriteOutcome.decodeOutcomes(outputs.getFirst().deltas()));
+        outputs.getFirst().deltas().removeIf(delta -> delta.viewId() == WriteOutcome.VIEW_ID);
         outputListener.accept(outputs);
     }
 

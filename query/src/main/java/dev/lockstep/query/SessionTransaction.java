@@ -97,9 +97,10 @@ final class SessionTransaction {
         if (hasWrites && snapshot != null && settings.requiresConflictDetection()) {
             throw new LockstepException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because writes never abort on a conflict");
+                    "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because the commit does not check what its queries have read");
         }
         if (pendingCatalog != null) {
+            writes.resolveStatements();
             pendingCatalog.commit(backend, waiter, !hasWrites);
         }
         return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();

@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -9,12 +11,14 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.StatementResult.Command;
 import dev.lockstep.query.StatementResult.Rows;
+import dev.lockstep.query.StatementResult.Write;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.query.read.Explainer;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.read.TextRows;
 import dev.lockstep.query.write.CopyWriter;
+import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteTranslator;
 import dev.lockstep.sql.parser.ParsedStatement;
@@ -22,6 +26,7 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>As in PostgreSQL, statements outside a block form an implicit transaction that {@link #sync} commits. A failure
  * rolls an implicit transaction back, and leaves a block {@link TransactionStatus#FAILED}.
+ *
+ * <p>The outcomes of consecutive writes stay open until the caller needs them, another statement runs, or the transaction
+ * commits. Any of those throws the error of the first write that has failed.
  */
 public final class SqlSession {
     private final Backend backend;
@@ -148,8 +156,13 @@ public final class SqlSession {
         return timestamp;
     }
 
-    /** Runs a script as one simple query and commits it. {@code handler} reads each result's rows, in order. */
-    public void executeScript(String script, Consumer<Rows> handler) {
+    /**
+     * Runs a script as one simple query and commits it. {@code handler} reads each result's rows, in order.
+     *
+     * @return the row count of each INSERT, UPDATE and DELETE
+     */
+    public List<Long> executeScript(String script, Consumer<Rows> handler) {
+        List<PendingStatement> scriptWrites = new ArrayList<>();
         ParsedScript parsedScript = parseScript(script);
         try (QueryMemory.Reservation reservation = waiter.openHeapReservation()) {
             for (ParsedStatement parsed : parsedScript.statements()) {
@@ -157,6 +170,7 @@ public final class SqlSession {
                     reservation.resize(parsedScript.sizeBytes());
                     switch (dispatch(parsed, List.of())) {
                         case Command _ -> {}
+                        case Write write -> scriptWrites.add(write.statement());
                         case Rows rows -> readResult(rows, handler);
                         default ->
                             throw LockstepException.format(
@@ -169,6 +183,10 @@ public final class SqlSession {
             }
         }
         sync();
+        resolveWrites();
+        return scriptWrites.stream()
+                .map(write -> requireNonNull(write.findRowCount()))
+                .toList();
     }
 
     private static void readResult(Rows rows, Consumer<Rows> handler) {
@@ -181,6 +199,33 @@ public final class SqlSession {
     public void sync() {
         if (status == TransactionStatus.IDLE && transaction != null) {
             runStatement(this::commit);
+        }
+    }
+
+    /** Determines the outcomes of all writes so far. Unlike a commit, this reads the rows that they name. */
+    public void resolveWrites() {
+        if (transaction != null) {
+            runStatement(() -> {
+                writes.resolveStatements();
+                return this;
+            });
+        }
+    }
+
+    /** Like {@link #abort()}, and returns the error of an earlier write whose outcome was open, or else {@code failure}. */
+    public RuntimeException abort(RuntimeException failure) {
+        try {
+            waiter.runComputation(
+                    () -> {
+                        writes.resolveStatements();
+                        return this;
+                    },
+                    _ -> {});
+            return failure;
+        } catch (LockstepException earlierFailure) {
+            return earlierFailure;
+        } finally {
+            abort();
         }
     }
 
@@ -213,8 +258,7 @@ public final class SqlSession {
         try {
             return waiter.runStatement(action);
         } catch (RuntimeException failure) {
-            abort();
-            throw failure;
+            throw abort(failure);
         }
     }
 
@@ -224,14 +268,20 @@ public final class SqlSession {
         }
         SessionTransaction current = openTransaction();
         Statement statement = binder.bind(current.findPendingCatalog(), parsed, values);
+        if (!(statement instanceof Statement.Insert
+                || statement instanceof Statement.Update
+                || statement instanceof Statement.Delete
+                || statement instanceof Statement.Commit)) {
+            writes.resolveStatements();
+        }
         return switch (statement) {
             case Select select -> {
                 ReadOptions options = settings.getReadOptions(seenTimestamp);
                 yield runSelect(rebindAtSnapshot(select, parsed, values, options), options);
             }
-            case Statement.Insert insert -> new Command(createTranslator().addInsert(insert));
-            case Statement.Update update -> new Command(createTranslator().addUpdate(update));
-            case Statement.Delete delete -> new Command(createTranslator().addDelete(delete));
+            case Statement.Insert insert -> new Write(createTranslator().addInsert(insert));
+            case Statement.Update update -> new Write(createTranslator().addUpdate(update));
+            case Statement.Delete delete -> new Write(createTranslator().addDelete(delete));
             case Statement.Truncate truncate -> new Command(createTranslator().addTruncate(truncate));
             case Statement.CopyFrom copy ->
                 new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current.getNowTimestamp()));
@@ -331,8 +381,12 @@ public final class SqlSession {
     }
 
     private Command commit() {
-        status = TransactionStatus.IDLE;
-        openTransaction().commit().ifPresent(timestamp -> lastCommitTimestamp = timestamp);
+        try {
+            openTransaction().commit().ifPresent(timestamp -> lastCommitTimestamp = timestamp);
+        } finally {
+            // To the client, a block ends at its failed statement and never reaches the COMMIT.
+            status = writes.hasFailedStatement() ? status : TransactionStatus.IDLE;
+        }
         observeTimestamp(lastCommitTimestamp);
         endTransaction(true);
         return new Command("COMMIT");

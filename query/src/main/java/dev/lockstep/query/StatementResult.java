@@ -2,6 +2,7 @@ package dev.lockstep.query;
 
 import dev.lockstep.core.Column;
 import dev.lockstep.query.write.CopyWriter;
+import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.sql.statement.Statement;
 import java.util.List;
 
@@ -13,6 +14,9 @@ public sealed interface StatementResult {
             this(tag, List.of());
         }
     }
+
+    /** An INSERT, UPDATE or DELETE, whose outcome follows from {@link SqlSession#resolveWrites} or from the commit. */
+    record Write(PendingStatement statement) implements StatementResult {}
 
     /** Rows, which the caller reads and then closes. {@code tag} is SELECT, SHOW or EXPLAIN. */
     record Rows(String tag, List<Column> columns, RowCursor cursor) implements StatementResult {}

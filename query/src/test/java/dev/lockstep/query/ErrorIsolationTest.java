@@ -24,7 +24,7 @@ final class ErrorIsolationTest {
     private static final String OVERFLOW_CREDIT = "UPDATE cards SET credit = credit + 9999 + 9999 WHERE card_id = 1";
 
     private final EmbeddedBackend backend = new EmbeddedBackend(3);
-    private final SqlSession session = backend.openSession();
+    private final SqlSession session = ChangeStreamSessions.openSession(backend);
 
     @AfterEach
     void closeBackend() {
@@ -103,7 +103,7 @@ final class ErrorIsolationTest {
             Catalog.Builder unplanned = reference.getCachedCatalog().buildNextVersion();
             catalog.getRelations().forEach(unplanned::putRelation);
             reference.runStep(1, List.of(), Optimizer.attachPlan(unplanned.build(), Set.of()));
-            SqlSession referenceSession = reference.openSession();
+            SqlSession referenceSession = ChangeStreamSessions.openSession(reference);
             insertRows(referenceSession);
             for (int round = 0; round < 12; round++) {
                 String script = IntStream.range(0, 15)

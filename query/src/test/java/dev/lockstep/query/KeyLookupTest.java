@@ -57,7 +57,7 @@ class KeyLookupTest {
     @AutoClose
     private final EmbeddedBackend backend = new EmbeddedBackend(engine, 1_000_000);
 
-    private final SqlSession session = backend.openSession();
+    private final SqlSession session = ChangeStreamSessions.openSession(backend);
 
     @Test
     void findsTheRowsOfAFullScanForEverySubsetOfEqualities() {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class SharedPlanTest {
     private final EmbeddedBackend backend =
             new EmbeddedBackend(new LocalEngine(ShardConfiguration.of(0, 3).withBackfillRowsPerStep(2), false), 1);
-    private final SqlSession session = backend.openSession();
+    private final SqlSession session = ChangeStreamSessions.openSession(backend);
     private final List<String> queries = new ArrayList<>();
 
     static IntStream listSeeds() {

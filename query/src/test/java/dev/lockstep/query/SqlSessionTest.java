@@ -3,6 +3,8 @@ package dev.lockstep.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.parser.SqlParser;
@@ -111,14 +113,27 @@ final class SqlSessionTest {
     }
 
     @Test
-    void reportsAnOverflowUntilTheRowIsReplaced() {
-        run("UPDATE accounts SET balance = balance + 9999 WHERE id = 1");
+    void namesAnOverflowedCellUntilItsSumIsInRangeAgain() {
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        builder.addChange(
+                ChangeShape.forUpdate(
+                        backend.getCachedCatalog().getTable("accounts").definition(), List.of(), List.of(2)),
+                1,
+                999_900);
+        backend.runStep(1, List.of(builder.buildChunk()), null);
+
         assertFails("SELECT * FROM total", ErrorCode.NUMERIC_OUT_OF_RANGE);
-        assertFails("SELECT * FROM accounts", ErrorCode.NUMERIC_OUT_OF_RANGE);
-        run("UPDATE accounts SET balance = 1 WHERE id = 1");
-        assertFails("SELECT * FROM total", ErrorCode.NUMERIC_OUT_OF_RANGE);
-        run("INSERT INTO accounts VALUES (1, NULL, 0)");
-        assertThat(run("SELECT * FROM total")).containsExactly("50.00");
+        for (String statement : List.of(
+                "SELECT * FROM accounts",
+                "SELECT sum(balance) FROM accounts",
+                "SELECT id FROM accounts WHERE balance > 0",
+                "UPDATE accounts SET owner = balance::text WHERE id = 1")) {
+            assertThatThrownBy(() -> run(statement))
+                    .hasMessageContaining("column \"balance\" of the row (id)=(1) of table \"accounts\"");
+        }
+        assertFails("UPDATE accounts SET balance = balance - 1 WHERE id = 1", ErrorCode.NUMERIC_OUT_OF_RANGE);
+        run("BEGIN; UPDATE accounts SET balance = balance - 9000 WHERE id = 1; SELECT 1; COMMIT");
+        assertThat(run("SELECT * FROM total")).containsExactly("1059.00");
     }
 
     @Test
@@ -185,6 +200,7 @@ final class SqlSessionTest {
         for (long id = 100; id < 20_100; id++) {
             copy.writer().appendRow(new long[] {id, 1});
         }
+        copy.writer().finishStatement();
         assertThat(Scripts.runScript(otherSession, "SELECT * FROM total")).containsExactly("60.00");
         session.sync();
         assertThat(Scripts.runScript(otherSession, "SELECT * FROM total")).containsExactly("260.00");

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.table.RowDescriptions;
 import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.RowFilter;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ final class PageBuilder implements AutoCloseable {
 
     private final WorkBudget budget = new WorkBudget(this::checkWork);
     private final ReadRequest request;
+    private final @Nullable TableDefinition table;
     private final Expression predicate;
     private final ValuePool pool;
 
@@ -47,6 +52,7 @@ final class PageBuilder implements AutoCloseable {
     private long sizeBytes;
     private long unitLimit;
     private @Nullable Batch deferredRows;
+    private @Nullable String errorCell;
 
     private static final class WorkLimitException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -56,9 +62,10 @@ final class PageBuilder implements AutoCloseable {
         }
     }
 
-    /** {@code scanRowCount} is the number of rows that all pages together examine. */
-    PageBuilder(ReadRequest request, long scanRowCount, ValuePool pool) {
+    /** {@code scanRowCount} is the number of rows that all pages together examine; {@code table} is null for a view. */
+    PageBuilder(ReadRequest request, @Nullable TableDefinition table, long scanRowCount, ValuePool pool) {
         this.request = request;
+        this.table = table;
         this.predicate = Expressions.bindNow(request.filter(), request.timestamp());
         this.pool = pool;
         this.keys = Equalities.findKeySet(predicate, pool);
@@ -117,7 +124,7 @@ final class PageBuilder implements AutoCloseable {
         output.setRowCount(oldRowCount);
         sizeBytes = oldSizeBytes;
         if (filtered == null) {
-            Batch unfiltered = DeferredRows.selectColumns(rows, request.columns(), predicate);
+            Batch unfiltered = DeferredRows.selectColumns(rows, request.columns(), getDeferredFilter());
             deferredRows = unfiltered.getSizeBytes(pool) <= maxAddedBytes ? unfiltered : null;
         }
         return deferredRows != null;
@@ -131,9 +138,8 @@ final class PageBuilder implements AutoCloseable {
         long[] words = rows.getColumn(requireNonNull(keys).column());
         for (int row = 0; row < rows.getRowCount(); row++) {
             if (Words.isError(words[row])) {
-                throw RowFilter.createFailure(words[row]);
-            }
-            if (keys.words().contains(words[row])) {
+                handleFilterFailure(rows, row, words[row]);
+            } else if (keys.words().contains(words[row])) {
                 addRow(rows, row);
             }
         }
@@ -141,12 +147,32 @@ final class PageBuilder implements AutoCloseable {
 
     private void addSelectedRows(Batch rows, RowSelector selector) {
         selector.selectRows(rows);
-        if (!selector.getErrors().isEmpty()) {
-            throw RowFilter.createFailure(selector.getErrors().getWord(0, 0));
+        for (int index = 0; index < selector.getErrors().getRowCount(); index++) {
+            handleFilterFailure(
+                    rows,
+                    (int) selector.getErrors().getWeight(index),
+                    selector.getErrors().getWord(0, index));
         }
         for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
             addRow(rows, (int) selector.getMatches().getWeight(index));
         }
+    }
+
+    private void handleFilterFailure(Batch rows, int row, long errorWord) {
+        if (request.keepsFailingRows()) {
+            addRow(rows, row);
+            return;
+        }
+        throw table == null
+                ? RowFilter.createFailure(errorWord)
+                : new LockstepException(
+                        Words.toError(errorWord),
+                        RowDescriptions.describeError(
+                                table,
+                                rows.copyRow(row),
+                                Expressions.getReferencedColumns(predicate).stream(),
+                                errorWord,
+                                pool));
     }
 
     @Override
@@ -158,14 +184,19 @@ final class PageBuilder implements AutoCloseable {
 
     ReadPage build(long nextPosition, List<ViewError> errors) {
         ReadPage page = ReadPage.of(output, pool, nextPosition, errors);
-        return deferredRows == null
-                ? page
-                : new ReadPage(
-                        page.rowCount() + deferredRows.getRowCount(),
-                        page.rows(),
-                        DeferredRows.encode(deferredRows, predicate, pool),
-                        nextPosition,
-                        errors);
+        return new ReadPage(
+                page.rowCount() + (deferredRows == null ? 0 : deferredRows.getRowCount()),
+                page.rows(),
+                deferredRows == null
+                        ? page.deferredRows()
+                        : DeferredRows.encode(deferredRows, getDeferredFilter(), pool),
+                nextPosition,
+                errors,
+                errorCell);
+    }
+
+    private Expression getDeferredFilter() {
+        return request.keepsFailingRows() ? Expressions.TRUE : predicate;
     }
 
     private void addRow(Batch rows, int row) {
@@ -173,6 +204,10 @@ final class PageBuilder implements AutoCloseable {
         for (int index = 0; index < columns.length; index++) {
             long word = rows.getWord(columns[index], row);
             output.getColumn(index)[target] = word;
+            if (Words.isError(word) && errorCell == null && table != null) {
+                errorCell = RowDescriptions.describeError(
+                        table, rows.copyRow(row), IntStream.of(columns[index]), word, pool);
+            }
             sizeBytes += Words.isHandle(word) ? pool.getByteCount(word) : Long.BYTES;
         }
     }

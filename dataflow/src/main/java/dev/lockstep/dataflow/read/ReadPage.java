@@ -7,6 +7,7 @@ import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewError;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of the rows that a {@link ReadRequest} asks for, with positive weights. Any page may be empty. A table's cell may
@@ -17,8 +18,15 @@ import java.util.List;
  * @param deferredRows empty, or {@link DeferredRows} that {@link #appendTo} still has to filter
  * @param nextPosition where the next page starts, or {@link #END}
  * @param errors on the last page, this shard's share of the view's errors at the timestamp
+ * @param errorCell the message for the first of a table's cells in the page that holds an error
  */
-public record ReadPage(int rowCount, byte[] rows, byte[] deferredRows, long nextPosition, List<ViewError> errors) {
+public record ReadPage(
+        int rowCount,
+        byte[] rows,
+        byte[] deferredRows,
+        long nextPosition,
+        List<ViewError> errors,
+        @Nullable String errorCell) {
     public static final long END = -1;
 
     /** Later pages of a scan may be this many times as large as its first. */
@@ -27,7 +35,7 @@ public record ReadPage(int rowCount, byte[] rows, byte[] deferredRows, long next
     public static ReadPage of(Batch rows, ValuePool pool, long nextPosition, List<ViewError> errors) {
         ByteWriter writer = new ByteWriter();
         new ColumnCodec().encodeBatch(rows, pool, writer);
-        return new ReadPage(rows.getRowCount(), writer.toByteArray(), new byte[0], nextPosition, errors);
+        return new ReadPage(rows.getRowCount(), writer.toByteArray(), new byte[0], nextPosition, errors, null);
     }
 
     public boolean isLast() {
@@ -64,6 +72,7 @@ public record ReadPage(int rowCount, byte[] rows, byte[] deferredRows, long next
                 .writeBytes(deferredRows)
                 .writeSignedVarint(nextPosition)
                 .writeList(errors, ViewError::writeTo)
+                .writeNullable(errorCell, (text, writer) -> writer.writeString(text))
                 .toByteArray();
     }
 
@@ -74,6 +83,7 @@ public record ReadPage(int rowCount, byte[] rows, byte[] deferredRows, long next
                 reader.readBytes(),
                 reader.readBytes(),
                 reader.readSignedVarint(),
-                reader.readList(ViewError::readFrom));
+                reader.readList(ViewError::readFrom),
+                reader.readNullable(ByteReader::readString));
     }
 }

@@ -1,10 +1,17 @@
 package dev.lockstep.dataflow.read;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request for one page of one shard's rows of a table or materialized view.
@@ -12,18 +19,52 @@ import java.util.List;
  * @param filter a predicate over all columns of the relation, without parameters; equalities on a key make it a lookup
  * @param columns the relation's columns to return
  * @param position {@link #START}, or the next position of the previous page, which either replica may have served
+ * @param keys if present, only the table's rows with these normalized primary keys are read, with their exact sums
+ * @param keepsFailingRows whether a row for which the filter fails is returned, instead of failing the read
  */
-public record ReadRequest(int relationId, long timestamp, Expression filter, List<Integer> columns, long position) {
+@SuppressWarnings("ArrayRecordComponent")
+public record ReadRequest(
+        int relationId,
+        long timestamp,
+        Expression filter,
+        List<Integer> columns,
+        long position,
+        byte @Nullable [] keys,
+        boolean keepsFailingRows) {
     public static final long START = 0;
 
+    public ReadRequest(int relationId, long timestamp, Expression filter, List<Integer> columns, long position) {
+        this(relationId, timestamp, filter, columns, position, null, false);
+    }
+
+    public static byte[] encodeKeys(Batch keys, ValuePool pool) {
+        ByteWriter writer = new ByteWriter().writeVarint(keys.getColumnCount());
+        new ColumnCodec().encodeBatch(keys, pool, writer);
+        return writer.toByteArray();
+    }
+
+    /** Returns {@link #keys}, which must be present, with their handles in {@code pool}. */
+    List<long[]> decodeKeys(ValuePool pool) {
+        ByteReader reader = new ByteReader(requireNonNull(keys));
+        Batch decoded = new Batch(reader.readVarintAsInt());
+        new ColumnCodec().decodeBatch(reader, decoded, pool);
+        return IntStream.range(0, decoded.getRowCount())
+                .mapToObj(decoded::copyRow)
+                .toList();
+    }
+
     public ReadRequest withPosition(long newPosition) {
-        return new ReadRequest(relationId, timestamp, filter, columns, newPosition);
+        return new ReadRequest(relationId, timestamp, filter, columns, newPosition, keys, keepsFailingRows);
     }
 
     public byte[] encode() {
         ByteWriter writer = new ByteWriter().writeVarint(relationId).writeVarint(timestamp);
         ExpressionCodec.write(filter, writer);
-        return writer.writeIntList(columns).writeVarint(position).toByteArray();
+        return writer.writeIntList(columns)
+                .writeVarint(position)
+                .writeNullable(keys, (bytes, _) -> writer.writeBytes(bytes))
+                .writeBoolean(keepsFailingRows)
+                .toByteArray();
     }
 
     public static ReadRequest decode(byte[] bytes) {
@@ -33,6 +74,8 @@ public record ReadRequest(int relationId, long timestamp, Expression filter, Lis
                 reader.readVarint(),
                 ExpressionCodec.read(reader),
                 reader.readIntList(),
-                reader.readVarint());
+                reader.readVarint(),
+                reader.readNullable(ByteReader::readBytes),
+                reader.readBoolean());
     }
 }

@@ -30,8 +30,10 @@ public final class ReadRouting {
             return OptionalLong.empty();
         }
         ValuePool pool = new ValuePool();
-        List<long[]> keys = new Equalities(request.filter())
-                .listPrefixes(key.get(), key.get().size(), pool);
+        List<long[]> keys = request.keys() != null
+                ? request.decodeKeys(pool)
+                : new Equalities(request.filter())
+                        .listPrefixes(key.get(), key.get().size(), pool);
         long[] words = keys.getFirst();
         long hash = Hashing.SEED;
         for (long word : words) {

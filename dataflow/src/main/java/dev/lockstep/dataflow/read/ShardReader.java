@@ -8,6 +8,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
@@ -85,6 +86,8 @@ public final class ShardReader {
         return switch (tables.findTable(request.relationId())) {
             case KeylessTable table ->
                 buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
+            case KeyedTable table
+            when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
             case KeyedTable table ->
                 readSource(
                         new ViewSource(table.getRows(), listKeyColumns(table.getDefinition()), table::toTableOrder),
@@ -155,11 +158,32 @@ public final class ShardReader {
         return ReadPage.END;
     }
 
+    /** A position is an index into the request's keys. */
+    private long readKeys(KeyedTable table, ReadRequest request, PageBuilder page) {
+        List<long[]> keys = request.decodeKeys(store.getPool());
+        int position = (int) request.position();
+        for (int keyCount = RANGE_ROW_COUNT; position < keys.size() && !page.isFull(); ) {
+            int end = Math.min(keys.size(), position + keyCount);
+            Batch rows = new Batch(table.getDefinition().columns().size());
+            RowSnapshot.lookUp(store, table.getRows(), request.timestamp(), keys.subList(position, end), rows);
+            table.restoreExactSums(rows);
+            if (page.tryAddRows(
+                    table.toTableOrder(rows), keyCount == 1 ? Long.MAX_VALUE : 2 * page.getMaxSizeBytes())) {
+                position = end;
+            } else {
+                keyCount /= RANGE_DIVISOR;
+            }
+        }
+        return position == keys.size() ? ReadPage.END : position;
+    }
+
     /** {@code filler} adds rows to the page and returns the next position. */
     private ReadPage buildPage(ReadRequest request, long scanRowCount, ToLongFunction<PageBuilder> filler) {
         ValuePool pool = store.getPool();
         long oldPoolBytes = pool.getSizeBytes();
-        try (PageBuilder page = new PageBuilder(request, scanRowCount, pool)) {
+        BaseTable table = tables.findTable(request.relationId());
+        try (PageBuilder page =
+                new PageBuilder(request, table == null ? null : table.getDefinition(), scanRowCount, pool)) {
             long nextPosition = filler.applyAsLong(page);
             return page.build(nextPosition, nextPosition == ReadPage.END ? getErrors(request) : List.of());
         } finally {

@@ -145,7 +145,7 @@ public final class ViewRewinder {
     }
 
     private ReadPage buildPage(Batch rows) {
-        try (PageBuilder page = new PageBuilder(request, rows.getRowCount(), pool)) {
+        try (PageBuilder page = new PageBuilder(request, null, rows.getRowCount(), pool)) {
             page.tryAddRows(rows, Long.MAX_VALUE);
             return page.build(ReadPage.END, List.of());
         } finally {

@@ -174,13 +174,14 @@ final class ChangeEvaluator {
     /** Names the row only if the statement reads columns, because its user may otherwise lack the privilege to see keys. */
     private LockstepException describeError(long errorWord, OverlayRow row, String prefix) {
         ErrorCode code = Words.toError(errorWord);
+        long[] words = row.words.clone();
+        readColumns.stream().forEach(column -> words[column] = ruleInput[column]);
         return new LockstepException(
                 code,
                 prefix
                         + (kind.isBroadcast() && readColumns.isEmpty()
                                 ? code.getDescription()
-                                : RowDescriptions.describeError(
-                                        table, row.words, readColumns.stream(), errorWord, pool)));
+                                : RowDescriptions.describeError(table, words, readColumns.stream(), errorWord, pool)));
     }
 
     private String describeKey(OverlayRow row) {

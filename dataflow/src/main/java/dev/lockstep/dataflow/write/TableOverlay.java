@@ -12,6 +12,7 @@ import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.table.KeyNormalizer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -90,7 +91,7 @@ public final class TableOverlay {
                     loadChangeWords(group, statement.rows()[index], changePool);
                     evaluator.applyChange(transaction, statement.statementIndex(), row, changeWords);
                     store.storeRow(entry, row);
-                    sweepGarbage();
+                    finishRow();
                 }
             }
         }
@@ -105,7 +106,7 @@ public final class TableOverlay {
             store.loadRow(entry, row);
             applyNewRules();
             store.storeRow(entry, row);
-            sweepGarbage();
+            finishRow();
         }
         List<Rule> scanningRules = rules.stream()
                 .takeWhile(rule -> rule.shape.getKind() != ChangeKind.TRUNCATE)
@@ -136,7 +137,7 @@ public final class TableOverlay {
             if (store.findEntry(row) == OverlayStore.ABSENT) {
                 activeRules.forEach(this::applyRule);
             }
-            sweepGarbage();
+            finishRow();
         }
         return !activeRules.isEmpty();
     }
@@ -222,7 +223,8 @@ public final class TableOverlay {
         }
     }
 
-    private void sweepGarbage() {
+    private void finishRow() {
+        WorkBudget.chargeCurrent(WorkBudget.UNITS_PER_ROW);
         if (pool.getSizeBytes() > sweptPoolBytes + MAX_GARBAGE_BYTES) {
             pool.sweep();
             sweptPoolBytes = pool.getSizeBytes();

@@ -2,8 +2,10 @@ package dev.lockstep.dataflow.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
@@ -11,6 +13,7 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -26,6 +29,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableSemanticsTest {
@@ -38,14 +43,14 @@ class TableSemanticsTest {
     private ChangeDraft draft;
 
     @Test
-    void makesAnOverflowingAddAnErrorUntilTheRowIsReplaced() {
+    void replaysAnOverflowOfTheFirstReleaseAsAnErrorUntilTheRowIsReplaced() {
         createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, true), true);
         insert(1, Long.MAX_VALUE);
         insert(2, Long.MIN_VALUE + 1);
         insert(3, null);
         LongStream.of(1, 2, 3).forEach(id -> add(id, id == 1 ? 1 : -1));
         add(1, -1);
-        commitStep(1);
+        replayStep(1);
         assertThat(cluster.scan(table))
                 .containsExactlyInAnyOrder(
                         List.of(1L, ErrorCode.NUMERIC_OUT_OF_RANGE),
@@ -58,7 +63,7 @@ class TableSemanticsTest {
     }
 
     @Test
-    void keepsAnOverflowErrorWhenItsCellIsSet() {
+    void replaysAnOverflowOfTheFirstReleaseAsAnErrorWhenItsCellIsSet() {
         createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, true), true);
         insert(1, Long.MAX_VALUE);
         insert(2, 0);
@@ -66,13 +71,55 @@ class TableSemanticsTest {
         draft.putValue(Role.KEY, 0, 1).putValue(Role.VALUE, 1, 7).appendUpdate();
         RowRule.Assignment assignment = new RowRule.Assignment(1, new Expression.Literal(8L, DataType.BIGINT));
         builder.addChange(ChangeShape.forUpdateWhere(table, new RowRule(List.of(assignment), Expressions.TRUE)));
-        commitStep(1);
+        replayStep(1);
         assertThat(cluster.getIntegral(table))
                 .containsExactlyInAnyOrder(List.of(1L, ErrorCode.NUMERIC_OUT_OF_RANGE), List.of(2L, 8L));
 
         draft.putValue(Role.KEY, 0, 1).appendDelete();
         commitStep(2);
         assertThat(cluster.getIntegral(table)).containsExactly(List.of(2L, 8L));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLargestValues")
+    void keepsTheExactSumWhileAnAddOverflows(DataType type, Object largest, Object negated) {
+        createTable(DataType.BIGINT, new Column("value", type, false), true);
+        insert(1, largest);
+        add(1, largest);
+        add(1, largest);
+        commitStep(1);
+        add(1, negated);
+        commitStep(2);
+        assertThat(cluster.getIntegral(table)).containsExactly(List.of(1L, ErrorCode.NUMERIC_OUT_OF_RANGE));
+
+        add(1, negated);
+        commitStep(3);
+        assertThat(cluster.getIntegral(table))
+                .containsExactly(List.of(1L, largest))
+                .isEqualTo(cluster.scan(table));
+    }
+
+    static List<Arguments> listLargestValues() {
+        return List.of(
+                Arguments.of(DataType.BIGINT, Long.MAX_VALUE, -Long.MAX_VALUE),
+                Arguments.of(DataType.numeric(6, 2), new BigDecimal("9999.99"), new BigDecimal("-9999.99")),
+                Arguments.of(DataType.DOUBLE, Double.MAX_VALUE, -Double.MAX_VALUE));
+    }
+
+    @Test
+    void forgetsAnOverflowedSumWhenItsCellIsSet() {
+        createTable(DataType.BIGINT, new Column("value", DataType.BIGINT, false), true);
+        insert(1, Long.MAX_VALUE);
+        add(1, 1);
+        draft.putValue(Role.KEY, 0, 1).putValue(Role.VALUE, 1, 7).appendUpdate();
+        add(1, 1);
+        commitStep(1);
+        assertThat(cluster.scan(table)).containsExactly(List.of(1L, 8L));
+
+        builder.addChange(ChangeShape.forInsert(table), 1, Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE));
+        add(1, -1);
+        commitStep(2);
+        assertThat(cluster.scan(table)).containsExactly(List.of(1L, ErrorCode.NUMERIC_OUT_OF_RANGE));
     }
 
     @Test
@@ -168,5 +215,14 @@ class TableSemanticsTest {
 
     private void commitStep(long timestamp) {
         cluster.runStep(timestamp, 0, builder.buildChunk());
+    }
+
+    /** Commits the changes in format version 1, which lacks the third byte. */
+    private void replayStep(long timestamp) {
+        byte[] bytes = builder.buildChunk().getBytes();
+        cluster.runStep(
+                timestamp,
+                0,
+                ChangeSegment.wrap(Bytes.concat(new byte[] {1, 1}, Arrays.copyOfRange(bytes, 3, bytes.length))));
     }
 }

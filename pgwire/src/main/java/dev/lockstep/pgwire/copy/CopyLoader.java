@@ -4,6 +4,7 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.sql.statement.CopyOptions;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +105,7 @@ public final class CopyLoader {
     }
 
     private void loadSample() {
-        CopyLayout layout = CopyLayout.detectLayout(sampleRecords, columns, options);
+        CopyLayout layout = CopyLayout.detectLayout(sampleRecords, columns, options, this::isValidRow);
         FieldSplitter splitter = new FieldSplitter(options, layout.delimiter(), layout.hasSpaceAfterDelimiter());
         fields = splitter;
         for (int index = layout.skippedRecordCount(); index < sampleRecords.size(); index++) {
@@ -111,6 +113,21 @@ public final class CopyLoader {
             loadRecord(splitter, record, 0, record.length, sampleLineNumbers.get(index));
         }
         sampleRecords.clear();
+    }
+
+    private boolean isValidRow(FieldSplitter splitter) {
+        if (splitter.getFieldCount() < words.length || !splitter.areEmptyFrom(words.length)) {
+            return false;
+        }
+        ValuePool pool = new ValuePool();
+        try {
+            return IntStream.range(0, words.length)
+                    .allMatch(index ->
+                            splitter.parseField(index, columns.get(index).type(), zone, pool) != Words.NULL
+                                    || columns.get(index).nullable());
+        } catch (LockstepException _) {
+            return false;
+        }
     }
 
     private void loadRecord(FieldSplitter splitter, byte[] bytes, int start, int end, long lineNumber) {

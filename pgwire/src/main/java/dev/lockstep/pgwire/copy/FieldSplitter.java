@@ -76,10 +76,10 @@ final class FieldSplitter {
         return fieldCount;
     }
 
-    /** Returns whether the fields from {@code firstIndex} on are all NULL or empty. */
+    /** Returns whether the fields from {@code firstIndex} on are all empty. A NULL marker with characters is not. */
     boolean areEmptyFrom(int firstIndex) {
         int index = firstIndex;
-        while (index < fieldCount && lengths[index] <= 0) {
+        while (index < fieldCount && (lengths[index] == 0 || (lengths[index] == NULL_LENGTH && nullText.length == 0))) {
             index++;
         }
         return index >= fieldCount;

@@ -52,6 +52,11 @@ final class ExtendedQueries {
         String name = message.readString();
         String text = message.readString();
         List<PostgresType> declaredTypes = message.readList(() -> PostgresType.forOid(message.readInt()));
+        if (!name.isEmpty()) {
+            // A client assumes that the messages after a failed statement were skipped, and may then use the name
+            // again.
+            session.resolveWrites();
+        }
         objects.statements().addObject(name, () -> prepareStatement(text, declaredTypes));
         output.writeEmptyMessage('1');
     }

@@ -6,6 +6,7 @@ import dev.lockstep.pgwire.format.DataRowEncoder;
 import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.format.RowEncoder;
 import dev.lockstep.pgwire.wire.ClientChannel;
+import dev.lockstep.pgwire.wire.CommandTag;
 import dev.lockstep.query.StatementResult;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,11 @@ final class Portal implements AutoCloseable {
     sealed interface Outcome {}
 
     /** Only the command tag. */
-    record Completed(String tag) implements Outcome {}
+    record Completed(CommandTag tag) implements Outcome {
+        Completed(String text) {
+            this(() -> text);
+        }
+    }
 
     /** Rows of a cursor: all of the portal's own, or at most {@code maxRowCount} of a named one. */
     record PendingRows(String command, ResultCursor cursor, long maxRowCount) implements Outcome {
@@ -40,7 +45,7 @@ final class Portal implements AutoCloseable {
     }
 
     /** Sends up to {@code maxRowCount} rows. Returns the command tag, or nothing if the portal is suspended. */
-    Optional<String> execute(long maxRowCount, StatementRunner runner, ClientChannel client) {
+    Optional<CommandTag> execute(long maxRowCount, StatementRunner runner, ClientChannel client) {
         if (outcome == null) {
             outcome = runner.startStatement(
                     execution.get(),
@@ -49,7 +54,8 @@ final class Portal implements AutoCloseable {
         }
         return switch (outcome) {
             case Completed completed -> Optional.of(completed.tag());
-            case PendingRows rows -> sendRows(rows, maxRowCount, runner.getTimeZone(), client);
+            case PendingRows rows ->
+                sendRows(rows, maxRowCount, runner.getTimeZone(), client).map(text -> () -> text);
         };
     }
 

@@ -4,6 +4,7 @@ import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.wire.ClientChannel;
+import dev.lockstep.pgwire.wire.CommandTag;
 import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.Backend;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves an authenticated connection's messages in order. After an error in the extended protocol it skips to the next
- * Sync. ReadyForQuery follows the commit, so it is the acknowledgment of an implicit transaction.
+ * Sync. ReadyForQuery follows the commit, so it is the acknowledgment of an implicit transaction. The row counts of writes are
+ * determined only when output must be sent, so a pipeline of writes costs at most one read.
  */
 final class QueryLoop {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryLoop.class);
@@ -52,7 +54,9 @@ final class QueryLoop {
                 if (!isSkippingToSync || message.getType() == 'S') {
                     handleMessage(message);
                 }
-                client.flushIfFull();
+                if (output.isFull()) {
+                    isSkippingToSync |= !tryRun(this::flushOutput);
+                }
             }
         } finally {
             objects.clear();
@@ -69,7 +73,7 @@ final class QueryLoop {
             case 'D' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleDescribe(message));
             case 'C' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleClose(message));
             case 'E' -> isSkippingToSync = !tryRun(() -> handleExecute(message));
-            case 'H' -> client.flush();
+            case 'H' -> isSkippingToSync = !tryRun(this::flushOutput);
             // The client may still be sending the data of a COPY that has failed.
             case 'd', 'c', 'f' -> {}
             default ->
@@ -95,12 +99,14 @@ final class QueryLoop {
         for (int index = 0; index < statements.size(); index++) {
             ParsedStatement statement = statements.get(index);
             try (Portal portal = new Portal(() -> session.execute(statement, List.of()), FormatCodes.TEXT, true)) {
-                String tag = executePortal(portal, Long.MAX_VALUE).orElseThrow();
+                CommandTag tag = executePortal(portal, Long.MAX_VALUE).orElseThrow();
                 if (index == statements.size() - 1) {
                     session.sync();
                 }
                 output.writeCommandComplete(tag);
-                client.flushIfFull();
+                if (output.isFull()) {
+                    flushOutput();
+                }
             }
         }
     }
@@ -117,9 +123,9 @@ final class QueryLoop {
                 .ifPresentOrElse(output::writeCommandComplete, () -> output.writeEmptyMessage('s'));
     }
 
-    private Optional<String> executePortal(Portal portal, long maxRowCount) {
+    private Optional<CommandTag> executePortal(Portal portal, long maxRowCount) {
         boolean wasInBlock = !isIdle();
-        Optional<String> tag = portal.execute(maxRowCount, runner, client);
+        Optional<CommandTag> tag = portal.execute(maxRowCount, runner, client);
         if (wasInBlock && isIdle()) {
             objects.endTransaction();
         }
@@ -128,7 +134,10 @@ final class QueryLoop {
 
     private void runAndSync(Runnable action) {
         isSkippingToSync = false;
-        tryRun(action);
+        tryRun(() -> {
+            action.run();
+            resolveTags();
+        });
         if (isIdle()) {
             objects.endTransaction();
         }
@@ -146,12 +155,23 @@ final class QueryLoop {
             if (!(failure instanceof LockstepException || failure instanceof AbortedException)) {
                 LOGGER.error("internal error in a statement of user={}", session.getUserName(), failure);
             }
-            session.abort();
+            RuntimeException reported = session.abort(LockstepException.from(failure));
             objects.endTransaction();
             output.discardIncompleteMessage();
-            output.writeError("ERROR", LockstepException.from(failure));
+            output.writeError("ERROR", LockstepException.from(reported));
             client.flush();
             return false;
+        }
+    }
+
+    private void flushOutput() {
+        resolveTags();
+        client.flush();
+    }
+
+    private void resolveTags() {
+        if (output.hasDeferredTags()) {
+            session.resolveWrites();
         }
     }
 

@@ -16,6 +16,7 @@ import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
 import dev.lockstep.query.TransactionStatus;
 import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.statement.CopyOptions;
 import dev.lockstep.sql.statement.Statement;
@@ -49,9 +50,10 @@ final class StatementRunner {
                 command.notices().forEach(client.getOutput()::writeNotice);
                 yield new Portal.Completed(command.tag());
             }
+            case StatementResult.Write write -> new Portal.Completed(write.statement()::findTag);
             case StatementResult.Rows rows ->
                 new Portal.PendingRows(rows.tag(), new ResultCursor(rows.columns(), rows.cursor()), Long.MAX_VALUE);
-            case StatementResult.CopyIn copy -> new Portal.Completed("COPY " + copyFromClient(copy));
+            case StatementResult.CopyIn copy -> new Portal.Completed(copyFromClient(copy)::findTag);
             case StatementResult.Protocol(Statement.Subscribe subscribe)
             when isUnlimited -> {
                 List<Column> columns = FeedRows.forStatement(subscribe).columns();
@@ -116,7 +118,7 @@ final class StatementRunner {
         return new ResultCursor(rows.columns(), rows.cursor());
     }
 
-    private long copyFromClient(StatementResult.CopyIn copy) {
+    private PendingStatement copyFromClient(StatementResult.CopyIn copy) {
         Statement.CopyFrom statement = copy.statement();
         List<Column> columns = statement.columnIndexes().stream()
                 .map(statement.table().columns()::get)
@@ -132,7 +134,8 @@ final class StatementRunner {
             switch (message.getType()) {
                 case 'd' -> loader.appendChunk(message.getBody());
                 case 'c' -> {
-                    return loader.finish();
+                    loader.finish();
+                    return copy.writer().finishStatement();
                 }
                 case 'f' ->
                     throw new LockstepException(

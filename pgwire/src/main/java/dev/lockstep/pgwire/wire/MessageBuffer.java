@@ -9,17 +9,25 @@ import io.netty.buffer.Unpooled;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Encodes backend messages: a type byte, a big-endian length that includes itself, and the body. */
 public final class MessageBuffer {
     private static final VarHandle BIG_ENDIAN_INT =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int INITIAL_CAPACITY = 512;
+    private static final int FLUSH_THRESHOLD_BYTES = 1 << 16;
 
     private ByteWriter bytes = new ByteWriter(INITIAL_CAPACITY);
 
     /** The offset of the length of the message that is being written, or 0 between messages. */
     private int messageLengthOffset;
+
+    private final List<DeferredTag> deferredTags = new ArrayList<>();
+
+    /** A CommandComplete that belongs at {@code offset}. */
+    private record DeferredTag(int offset, CommandTag tag) {}
 
     /** Returns the underlying buffer, for encoders that append to the current message. */
     public ByteWriter getBytes() {
@@ -28,6 +36,7 @@ public final class MessageBuffer {
 
     /** Returns the encoded messages and starts an empty buffer. */
     ByteBuf takeBytes() {
+        insertDeferredTags();
         ByteBuf messages = Unpooled.wrappedBuffer(bytes.getArray(), 0, bytes.getSize());
         bytes = new ByteWriter(INITIAL_CAPACITY);
         return messages;
@@ -84,12 +93,50 @@ public final class MessageBuffer {
         return writeByte(0);
     }
 
-    public void writeCommandComplete(String tag) {
-        beginMessage('C').writeString(tag).endMessage();
+    /** Writes a CommandComplete. If its text is not known yet, it must be by the time the buffer is sent. */
+    public void writeCommandComplete(CommandTag tag) {
+        String text = tag.findText();
+        if (text == null) {
+            deferredTags.add(new DeferredTag(bytes.getSize(), tag));
+        } else {
+            beginMessage('C').writeString(text).endMessage();
+        }
+    }
+
+    /** Returns whether the messages should be sent without waiting for the client's request. */
+    public boolean isFull() {
+        return bytes.getSize() >= FLUSH_THRESHOLD_BYTES;
+    }
+
+    public boolean hasDeferredTags() {
+        return !deferredTags.isEmpty();
+    }
+
+    /** Inserts the deferred tags. The first without a text is of a failed statement, so all output from there on is dropped. */
+    private void insertDeferredTags() {
+        if (deferredTags.isEmpty()) {
+            return;
+        }
+        ByteWriter source = bytes;
+        bytes = new ByteWriter(source.getSize() + INITIAL_CAPACITY);
+        int start = 0;
+        int end = source.getSize();
+        for (DeferredTag deferred : deferredTags) {
+            if (deferred.tag.findText() == null) {
+                end = deferred.offset;
+                break;
+            }
+            bytes.writeRaw(source.getArray(), start, deferred.offset - start);
+            writeCommandComplete(deferred.tag);
+            start = deferred.offset;
+        }
+        bytes.writeRaw(source.getArray(), start, end - start);
+        deferredTags.clear();
     }
 
     /** {@code severity} is ERROR, or FATAL if the connection closes next. */
     public void writeError(String severity, LockstepException failure) {
+        insertDeferredTags();
         writeReport('E', severity, failure.getCode().getSqlState(), failure.getMessage());
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.query.read;
 
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.QueryExecutor;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
@@ -10,15 +11,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the reservations of one query equal to the sum of its parts' sizes, from its start until its result is closed. */
-final class QueryMeter implements AutoCloseable {
+public final class QueryMeter implements AutoCloseable {
     private final Waiter waiter;
     private final QueryMemory.Reservation heap;
     private final QueryMemory.Reservation nativeMemory;
     private final List<LongSupplier> heapGauges = new ArrayList<>();
     private @Nullable QueryExecutor executor;
     private long retainedBytes;
+    private @Nullable String errorCell;
 
-    QueryMeter(Waiter waiter) {
+    public QueryMeter(Waiter waiter) {
         this.waiter = waiter;
         this.heap = waiter.openHeapReservation();
         this.nativeMemory = waiter.openNativeReservation();
@@ -32,6 +34,11 @@ final class QueryMeter implements AutoCloseable {
     /** Counts the memory of {@code newExecutor}, or of none if it is null. */
     void setExecutor(@Nullable QueryExecutor newExecutor) {
         executor = newExecutor;
+    }
+
+    /** Notes that a scan has met a cell with an error, so that the query's failure with that error can name the cell. */
+    void recordErrorCell(String message) {
+        errorCell = errorCell == null ? message : errorCell;
     }
 
     /** Runs part of the query. A failure releases the memory. */
@@ -50,6 +57,11 @@ final class QueryMeter implements AutoCloseable {
                     });
         } catch (RuntimeException failure) {
             close();
+            if (failure instanceof LockstepException error
+                    && errorCell != null
+                    && errorCell.startsWith(error.getCode().getDescription())) {
+                throw new LockstepException(error.getCode(), errorCell, error);
+            }
             throw failure;
         }
     }

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages of a scan, and fetches the next ones while the caller works on the last. */
-final class ScanSource implements RowSource {
+public final class ScanSource implements RowSource {
     /** Workers decode the filter for each page, so conjuncts beyond this size are evaluated here. */
     private static final long MAX_SENT_FILTER_BYTES = 1 << 20;
 
@@ -37,7 +37,7 @@ final class ScanSource implements RowSource {
     private long pageBytes = FIRST_FETCH_BYTES;
     private int growthFactor = ReadPage.GROWTH_AFTER_FIRST_PAGE;
 
-    ScanSource(
+    public ScanSource(
             Function<ReadRequest, RowScan> scanOpener,
             ReadRequest request,
             Waiter waiter,
@@ -64,7 +64,9 @@ final class ScanSource implements RowSource {
                     request.timestamp(),
                     ExpressionCosts.selectBoundedConjuncts(request.filter()),
                     columns,
-                    request.position()));
+                    request.position(),
+                    request.keys(),
+                    request.keepsFailingRows()));
         }
         nextResult = scan.fetchPages();
     }
@@ -80,6 +82,9 @@ final class ScanSource implements RowSource {
             return null;
         }
         rows.clear();
+        if (page.errorCell() != null) {
+            meter.recordErrorCell(page.errorCell());
+        }
         if (localFilter == null) {
             page.appendTo(rows, pool);
         } else {

@@ -2,6 +2,7 @@ package dev.lockstep.query.write;
 
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.sql.statement.Statement.CopyFrom;
 import java.util.stream.IntStream;
@@ -18,7 +19,8 @@ public final class CopyWriter {
     /** {@code nowTimestamp} is the value of {@code now()} in column defaults. */
     public CopyWriter(CopyFrom statement, PendingWrites writes, long nowTimestamp) {
         this.writes = writes;
-        draft = writes.openDraft(statement.table().definition());
+        writes.beginStatement(statement.table().definition(), "COPY");
+        draft = writes.openDraft();
         inputColumns =
                 statement.columnIndexes().stream().mapToInt(Integer::intValue).toArray();
         omittedColumns = IntStream.range(0, statement.table().columns().size())
@@ -44,6 +46,11 @@ public final class CopyWriter {
             draft.putWord(Role.VALUE, omittedColumns[index], getPool().importWord(defaultWords[index], defaultsPool));
         }
         draft.appendInsert();
-        writes.uploadIfFull();
+        writes.finishChange(ChangeKind.INSERT);
+    }
+
+    /** Ends the statement after its last row. */
+    public PendingStatement finishStatement() {
+        return writes.endStatement();
     }
 }

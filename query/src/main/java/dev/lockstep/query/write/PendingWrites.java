@@ -1,14 +1,23 @@
 package dev.lockstep.query.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.CommitConditions;
+import dev.lockstep.change.RowCountOffsets;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.query.Waiter;
 import java.util.ArrayList;
@@ -17,9 +26,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The changes of a session's open transaction. Full chunks are uploaded at once, so memory stays bounded. */
+/**
+ * The changes of a session's open transaction, by statement. Full chunks are uploaded at once, so memory stays bounded.
+ *
+ * <p>A statement's outcome stays open for as long as its client does not wait for it. The workers then determine it at the
+ * commit, without a read and without a conflict. Otherwise {@link #resolveStatements} predicts it, and the workers commit
+ * the transaction only if they arrive at the same outcome.
+ */
 public final class PendingWrites {
     private static final long MAX_HELD_BYTES = 256L << 20;
     private static final int MAX_CACHED_DRAFT_COUNT = 64;
@@ -30,13 +46,23 @@ public final class PendingWrites {
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
     private final Set<Integer> writtenTableIds = new HashSet<>();
     private final List<ChangeSegment> heldChunks = new ArrayList<>();
+
+    /** The number of the builder's changes of each statement, through the last one that has begun. */
+    private final List<Integer> changeCounts = new ArrayList<>();
+
+    private StatementOutcomes outcomes;
+    private @Nullable PendingStatement statement;
+    private long transactionId = ThreadLocalRandom.current().nextLong();
+    private int statementCount;
     private long heldBytes;
     private boolean isHoldingChunks;
+    private boolean hasChunks;
     private @Nullable TransactionWriter writer;
 
     public PendingWrites(Backend backend, Waiter waiter) {
         this.backend = backend;
         this.waiter = waiter;
+        outcomes = createOutcomes();
     }
 
     public Set<Integer> getWrittenTableIds() {
@@ -48,14 +74,44 @@ public final class PendingWrites {
         isHoldingChunks = true;
     }
 
-    /** Saves the transaction and returns its timestamp. */
+    /** Gives all complete statements their row counts, or throws the error of the first that fails. */
+    public void resolveStatements() {
+        outcomes.resolveStatements();
+    }
+
+    /** Returns whether a statement has failed whose outcome was still open, rather than the commit itself. */
+    public boolean hasFailedStatement() {
+        return outcomes.hasFailedStatement();
+    }
+
+    /** Returns whether a concurrent write could change the outcome of a statement. */
+    public boolean hasPreconditions() {
+        return outcomes.dependsOnTablesOf(backend.getCachedCatalog());
+    }
+
+    /**
+     * Throws unless the workers are certain to commit the transaction directly after {@code snapshot}. All statements
+     * must be resolved.
+     */
+    public void checkPreconditions(Snapshot snapshot) {
+        outcomes.checkOutcomes(snapshot);
+    }
+
+    /** Commits the transaction, resolves its statements and returns its timestamp. */
     public long commit() {
         waiter.checkCanceled();
         for (ChangeSegment chunk : heldChunks) {
             waiter.await(getWriter().appendChunk(chunk));
         }
-        builder.commitTransaction();
-        return waiter.awaitCommit(getWriter().commit(builder.buildSegment()));
+        boolean isConditional = hasChunks || outcomes.isConditional();
+        CommitConditions conditions = outcomes.beginCommit();
+        long timestamp =
+                waiter.awaitCommit(getWriter().commit(isConditional ? buildChunk(conditions) : builder.buildChunk()));
+        outcomes.finishCommit(
+                isConditional
+                        ? waiter.awaitCommit(backend.fetchWriteOutcome(timestamp, transactionId))
+                        : new WriteOutcome(transactionId, new RowCountOffsets(), null));
+        return timestamp;
     }
 
     /** Discards whatever is not committed. */
@@ -64,10 +120,19 @@ public final class PendingWrites {
             // Building, unlike rolling back, also frees the pooled values.
             builder.buildChunk();
         }
+        if (statementCount > 0) {
+            outcomes.close();
+            outcomes = createOutcomes();
+        }
         writtenTableIds.clear();
         heldChunks.clear();
+        changeCounts.clear();
+        statement = null;
+        transactionId = ThreadLocalRandom.current().nextLong();
+        statementCount = 0;
         heldBytes = 0;
         isHoldingChunks = false;
+        hasChunks = false;
         writer = null;
     }
 
@@ -75,9 +140,21 @@ public final class PendingWrites {
         return builder.getPool();
     }
 
-    /** Returns an empty draft. {@link #uploadIfFull} must follow each change that it appends. */
-    ChangeDraft openDraft(TableDefinition table) {
+    /** Starts a statement, to which all changes up to {@link #endStatement} belong. */
+    void beginStatement(TableDefinition table, String command) {
         writtenTableIds.add(table.id());
+        statement = new PendingStatement(statementCount++, table, command);
+        changeCounts.add(0);
+    }
+
+    PendingStatement endStatement() {
+        outcomes.addStatement(requireNonNull(statement));
+        return statement;
+    }
+
+    /** Returns an empty draft of the statement's table. {@link #finishChange} must follow each change that it appends. */
+    ChangeDraft openDraft() {
+        TableDefinition table = requireNonNull(statement).table;
         ChangeDraft draft = draftsByTableId.get(table.id());
         // A table that was created in a transaction that rolled back may have had the same id.
         if (draft == null || !draft.getTable().equals(table)) {
@@ -92,17 +169,28 @@ public final class PendingWrites {
     }
 
     void addChange(ChangeShape shape, long... words) {
-        writtenTableIds.add(shape.getTableId());
         builder.addChange(shape, words);
-        uploadIfFull();
+        finishChange(shape.getKind());
     }
 
-    /** Invalidates the handles of {@link #getPool}. */
-    void uploadIfFull() {
-        if (!builder.isFull()) {
-            return;
+    /** Counts the change that was just added, and uploads a full chunk. Invalidates the handles of {@link #getPool}. */
+    void finishChange(ChangeKind kind) {
+        PendingStatement current = requireNonNull(statement);
+        if (current.namedRowCount == 0) {
+            outcomes.registerChange(current, kind);
         }
-        ChangeSegment chunk = builder.buildChunk();
+        current.namedRowCount += kind.isBroadcast() ? 0 : 1;
+        changeCounts.set(changeCounts.size() - 1, changeCounts.getLast() + 1);
+        if (builder.isFull()) {
+            uploadChunk();
+        }
+    }
+
+    private void uploadChunk() {
+        int changeCount = builder.getChangeCount();
+        ChangeSegment chunk = buildChunk(null);
+        hasChunks = true;
+        outcomes.addChunk(chunk, changeCount);
         if (!isHoldingChunks) {
             waiter.await(getWriter().appendChunk(chunk));
             return;
@@ -115,6 +203,23 @@ public final class PendingWrites {
                     "a transaction with DDL may write at most %d bytes; commit the DDL first",
                     MAX_HELD_BYTES);
         }
+    }
+
+    private ChangeSegment buildChunk(@Nullable CommitConditions conditions) {
+        StatementHeader header = new StatementHeader(
+                transactionId, statementCount - changeCounts.size(), List.copyOf(changeCounts), conditions);
+        changeCounts.clear();
+        changeCounts.add(0);
+        return builder.buildChunk().withHeader(header);
+    }
+
+    private StatementOutcomes createOutcomes() {
+        return new StatementOutcomes(
+                backend,
+                waiter,
+                builder.getPool(),
+                () -> StatementChanges.splitChanges(
+                        builder.getChanges(), statementCount - changeCounts.size(), changeCounts));
     }
 
     private TransactionWriter getWriter() {

@@ -2,6 +2,7 @@ package dev.lockstep.query.write;
 
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.change.ValueChecker;
@@ -20,31 +21,32 @@ import java.math.BigDecimal;
 import java.util.List;
 
 /**
- * Turns INSERT, UPDATE, DELETE and TRUNCATE into changes. Each method returns the command tag, whose row count is the
- * number of changes: a write is acknowledged before it is applied, so the number of matching rows is not known.
+ * Turns INSERT, UPDATE, DELETE and TRUNCATE into changes.
  *
  * @param nowTimestamp the value of {@code now()}
  */
 public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
-    public String addInsert(Statement.Insert insert) {
+    public PendingStatement addInsert(Statement.Insert insert) {
         TableDefinition table = insert.table().definition();
         Statement.ConflictAction action = insert.onConflict();
-        if (action == null || !table.hasPrimaryKey()) {
-            insert.rows().forEach(row -> addRow(table, row));
+        writes.beginStatement(table, "INSERT 0");
+        if (action == null) {
+            insert.rows().forEach(this::addRow);
         } else {
             ChangeShape shape =
                     ChangeShape.forInsertOnConflict(table, createRule(action.assignments(), action.predicate()));
             insert.rows().forEach(row -> addChange(table, shape, row));
         }
-        return "INSERT 0 " + insert.rows().size();
+        return writes.endStatement();
     }
 
-    public String addUpdate(Statement.Update update) {
+    public PendingStatement addUpdate(Statement.Update update) {
         TableDefinition table = update.table().definition();
         Statement.KeySelection selection = update.selection();
+        writes.beginStatement(table, "UPDATE");
         if (selection == null) {
             writes.addChange(ChangeShape.forUpdateWhere(table, createRule(update.assignments(), update.predicate())));
-            return "UPDATE 1";
+            return writes.endStatement();
         }
         ChangeShape ruleShape = null;
         for (List<Literal> key : selection.keys()) {
@@ -56,24 +58,30 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
                 addChange(table, ruleShape, key);
             }
         }
-        return "UPDATE " + selection.keys().size();
+        return writes.endStatement();
     }
 
-    public String addDelete(Statement.Delete delete) {
+    public PendingStatement addDelete(Statement.Delete delete) {
         TableDefinition table = delete.table().definition();
         Statement.KeySelection selection = delete.selection();
-        if (selection == null || !selection.isExact()) {
-            writes.addChange(ChangeShape.forDeleteWhere(table, Expressions.bindNow(delete.predicate(), nowTimestamp)));
-            return "DELETE 1";
+        Expression predicate = Expressions.bindNow(delete.predicate(), nowTimestamp);
+        writes.beginStatement(table, "DELETE");
+        if (selection == null) {
+            writes.addChange(ChangeShape.forDeleteWhere(table, predicate));
+        } else {
+            ChangeShape shape =
+                    selection.isExact() ? ChangeShape.forDelete(table) : ChangeShape.forDeleteByRule(table, predicate);
+            selection.keys().forEach(key -> addChange(table, shape, key));
         }
-        ChangeShape shape = ChangeShape.forDelete(table);
-        selection.keys().forEach(key -> addChange(table, shape, key));
-        return "DELETE " + selection.keys().size();
+        return writes.endStatement();
     }
 
+    /** Returns the command tag, which has no row count. */
     public String addTruncate(Statement.Truncate truncate) {
         for (CatalogTable table : truncate.tables()) {
-            writes.addChange(ChangeShape.forDeleteWhere(table.definition(), Expressions.TRUE));
+            writes.beginStatement(table.definition(), "TRUNCATE");
+            writes.addChange(ChangeShape.forTruncate(table.definition()));
+            writes.endStatement();
         }
         return "TRUNCATE TABLE";
     }
@@ -91,13 +99,13 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
         return evaluate(expression, nowTimestamp, writes.getPool());
     }
 
-    private void addRow(TableDefinition table, List<Expression> row) {
-        ChangeDraft draft = writes.openDraft(table);
+    private void addRow(List<Expression> row) {
+        ChangeDraft draft = writes.openDraft();
         for (int column = 0; column < row.size(); column++) {
             draft.putWord(Role.VALUE, column, evaluate(row.get(column)));
         }
         draft.appendInsert();
-        writes.uploadIfFull();
+        writes.finishChange(ChangeKind.INSERT);
     }
 
     private void addChange(TableDefinition table, ChangeShape shape, List<? extends Expression> values) {
@@ -112,11 +120,16 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
 
     /** Adds an update that only sets constants and adds amounts, which workers apply without evaluating a rule. */
     private boolean tryAddPlainUpdate(TableDefinition table, List<Literal> key, List<Assignment> assignments) {
-        ChangeDraft draft = writes.openDraft(table);
+        ChangeDraft draft = writes.openDraft();
         for (Assignment assignment : assignments) {
             int column = assignment.columnIndex();
             if (Expressions.getReferencedColumns(assignment.value()).isEmpty()) {
-                draft.putWord(Role.VALUE, column, evaluate(assignment.value()));
+                long word = evaluate(assignment.value());
+                // A NULL violates its constraint only if a row matches, which a rule finds out.
+                if (word == Words.NULL && !table.columns().get(column).nullable()) {
+                    return false;
+                }
+                draft.putWord(Role.VALUE, column, word);
                 continue;
             }
             BigDecimal addend = Increments.findAddend(assignment);
@@ -130,7 +143,7 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
             draft.putWord(Role.KEY, table.primaryKey().get(index), evaluate(key.get(index)));
         }
         draft.appendUpdate();
-        writes.uploadIfFull();
+        writes.finishChange(ChangeKind.UPDATE);
         return true;
     }
 

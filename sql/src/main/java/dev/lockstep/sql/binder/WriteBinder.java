@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
@@ -71,9 +72,12 @@ final class WriteBinder {
         RowExpressionBinder binder = new RowExpressionBinder(
                 context, table.columns(), List.of(update.table().alias()));
         Expression predicate = binder.bindPredicate(update.where());
+        List<Assignment> assignments = bindAssignments(table, update.assignments(), binder);
+        requireReadAccess(table, predicate);
+        assignments.forEach(assignment -> requireReadAccess(table, assignment.value()));
         return new Statement.Update(
                 table,
-                bindAssignments(table, update.assignments(), binder),
+                assignments,
                 predicate,
                 KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
     }
@@ -83,6 +87,7 @@ final class WriteBinder {
         Expression predicate = new RowExpressionBinder(
                         context, table.columns(), List.of(delete.table().alias()))
                 .bindPredicate(delete.where());
+        requireReadAccess(table, predicate);
         return new Statement.Delete(
                 table, predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
     }
@@ -99,9 +104,23 @@ final class WriteBinder {
         } else if (primaryKey.isEmpty()) {
             return null;
         }
+        // DO UPDATE, which may read any column, always names the key columns.
+        if (!conflict.keyColumnNames().isEmpty()) {
+            access.requireGrant(Privilege.READ, table.id());
+        }
+        if (conflict.assignments().isEmpty()) {
+            return new Statement.ConflictAction(List.of(), Expressions.FALSE);
+        }
         RowExpressionBinder binder = new RowExpressionBinder(context, table.columns(), List.of(alias, "excluded"));
         return new Statement.ConflictAction(
                 bindAssignments(table, conflict.assignments(), binder), binder.bindPredicate(conflict.where()));
+    }
+
+    /** Requires the READ privilege if {@code expression} reads a column, which results, counts and errors would reveal. */
+    private void requireReadAccess(CatalogTable table, Expression expression) {
+        if (!Expressions.getReferencedColumns(expression).isEmpty()) {
+            access.requireGrant(Privilege.READ, table.id());
+        }
     }
 
     /** Drops an assignment of a key column to itself or to its proposed value, and refuses any other. */

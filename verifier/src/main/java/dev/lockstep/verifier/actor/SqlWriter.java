@@ -1,5 +1,6 @@
 package dev.lockstep.verifier.actor;
 
+import com.google.common.collect.ImmutableSet;
 import dev.lockstep.verifier.history.History;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.SqlWrite;
@@ -10,6 +11,7 @@ import dev.lockstep.verifier.protocol.SqlConnection;
 import dev.lockstep.verifier.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +21,9 @@ public final class SqlWriter implements Actor {
     private static final AtomicLong LAST_ID = new AtomicLong();
     private static final Duration STEP_DELAY = Duration.ofMillis(40);
     private static final int TRANSACTIONS_PER_CONNECTION = 10;
+
+    /** A duplicate key, an overflow and a conflict, each of which a workload's transaction may meet. */
+    private static final ImmutableSet<String> ABORT_CODES = ImmutableSet.of("23505", "22003", "40001");
 
     private final Context context;
     private final Workload workload;
@@ -35,18 +40,37 @@ public final class SqlWriter implements Actor {
         try (SqlConnection connection = context.pickGateway(random).openSql(Context.READ_TIMEOUT)) {
             for (int index = 0; index < TRANSACTIONS_PER_CONNECTION; index++) {
                 Thread.sleep(STEP_DELAY);
-                runTransaction(connection);
+                tryTransaction(connection);
             }
+        }
+    }
+
+    private void tryTransaction(SqlConnection connection) throws IOException {
+        try {
+            runTransaction(connection);
+        } catch (RequestException failure) {
+            if (!ABORT_CODES.contains(failure.getCode())) {
+                throw failure;
+            }
+            context.findings().incrementCount("sql_aborts_" + failure.getCode());
+            connection.executeStatement("ROLLBACK");
         }
     }
 
     private void runTransaction(SqlConnection connection) throws IOException {
         long id = LAST_ID.incrementAndGet();
-        List<Change> changes = workload.generateSqlTransaction(random).stream()
-                .map(this::pickEquivalent)
-                .toList();
+        List<Change> changes = new ArrayList<>();
+        workload.generateSqlTransaction(random).forEach(change -> changes.add(pickEquivalent(change)));
+        if (random.nextInt(4) == 0) {
+            changes.add(OrderWitness.createVersionCheck(
+                    connection.queryNumber("SELECT sql_count FROM " + OrderWitness.TABLE_NAME)));
+        }
         connection.executeStatement("BEGIN");
-        executeChanges(connection, changes);
+        if (random.nextInt(3) == 0) {
+            commitTransaction(connection, id, changes, List.of(), OrderWitness.createAppendStatement(id), "COMMIT");
+            return;
+        }
+        List<Long> rowCounts = executeChanges(connection, changes);
         connection.executeStatement(OrderWitness.createAppendStatement(id));
         switch (random.nextInt(20)) {
             case 0 -> {
@@ -55,30 +79,32 @@ public final class SqlWriter implements Actor {
             }
             case 1 -> commitAfterError(connection);
             case 2 -> readOwnWrite(connection, id);
-            default -> commitTransaction(connection, id, changes);
+            default -> commitTransaction(connection, id, changes, rowCounts, "COMMIT");
         }
     }
 
+    /** Turns most keyed inserts into upserts. The others must fail if their key exists. */
     private Change pickEquivalent(Change change) {
         List<String> keyNames = context.schema().getTable(change.table()).keyNames();
-        return change.operation() == Change.Operation.INSERT && !keyNames.isEmpty() && random.nextInt(4) == 0
+        return change.operation() == Change.Operation.INSERT && !keyNames.isEmpty() && random.nextInt(4) != 0
                 ? change.toUpsert(keyNames)
                 : change;
     }
 
-    private void executeChanges(SqlConnection connection, List<Change> changes) throws IOException {
+    private List<Long> executeChanges(SqlConnection connection, List<Change> changes) throws IOException {
         if (random.nextBoolean()) {
-            connection.executeChanges(changes);
-            return;
+            return connection.executeChanges(changes);
         }
+        List<Long> rowCounts = new ArrayList<>();
         for (Change change : changes) {
             if (change.operation() == Change.Operation.INSERT) {
-                connection.copyRow(change);
+                rowCounts.add(connection.copyRow(change));
                 context.findings().incrementCount("sql_copies");
             } else {
-                connection.executeChanges(List.of(change));
+                rowCounts.addAll(connection.executeChanges(List.of(change)));
             }
         }
+        return rowCounts;
     }
 
     /** The transaction is not recorded, so the checker reports it if it appears in the order witness. */
@@ -108,12 +134,21 @@ public final class SqlWriter implements Actor {
         context.findings().incrementCount("sql_reads_of_own_writes");
     }
 
-    private void commitTransaction(SqlConnection connection, long id, List<Change> changes) throws IOException {
+    /** Sends the changes that have no row count yet together with {@code lastStatements}, which commit. */
+    private void commitTransaction(
+            SqlConnection connection,
+            long id,
+            List<Change> changes,
+            List<Long> earlierRowCounts,
+            String... lastStatements)
+            throws IOException {
+        List<Long> rowCounts = new ArrayList<>(earlierRowCounts);
         History.Submission submission = context.history().beginSubmission();
         SqlWrite.Outcome outcome = SqlWrite.Outcome.UNKNOWN;
         long timestamp = 0;
         try {
-            connection.executeStatement("COMMIT");
+            rowCounts.addAll(
+                    connection.executeChanges(changes.subList(rowCounts.size(), changes.size()), lastStatements));
             outcome = SqlWrite.Outcome.COMMITTED;
             timestamp = connection.getTimestamp("last_commit_timestamp");
         } catch (RequestException failure) {
@@ -122,7 +157,8 @@ public final class SqlWriter implements Actor {
         } finally {
             context.history()
                     .recordSqlWrite(
-                            submission, new SqlWrite(id, changes, outcome, submission.readTimestamp(), timestamp));
+                            submission,
+                            new SqlWrite(id, changes, rowCounts, outcome, submission.readTimestamp(), timestamp));
             context.history().endSubmission(submission);
         }
     }

@@ -130,9 +130,8 @@ public final class HistoryChecker {
                 while (appliedCount < entry.appliedCount() && remaining.hasNext()) {
                     applyCommit(remaining.next(), timestamp);
                 }
-                applyChanges(sqlWriteChecker.takeChanges(entry.transactionId(), timestamp));
-                applyChanges(List.of(OrderWitness.createLogUpdate(witness)));
-                sqlCount++;
+                sqlWriteChecker.applyWrite(entry.transactionId(), timestamp, this::applyChange);
+                applyChange(OrderWitness.createLogUpdate(witness, ++sqlCount));
             }
             for (;
                     sourceCount < OrderWitness.getSourceCount(witness) && history.hasSourceTransactions();
@@ -156,13 +155,17 @@ public final class HistoryChecker {
     }
 
     private void applyChanges(List<Change> changes) {
-        for (Change change : changes) {
-            TableModel table = Objects.requireNonNull(tables.get(change.table()), change.table());
-            if (!table.applyChange(change)) {
-                missedUpdateTables.add(change.table());
-            }
-        }
+        changes.forEach(this::applyChange);
         findings.addCount("changes", changes.size());
+    }
+
+    private TableModel.Effect applyChange(Change change) {
+        TableModel.Effect effect = Objects.requireNonNull(tables.get(change.table()), change.table())
+                .applyChange(change);
+        if (effect.isMissedUpdate()) {
+            missedUpdateTables.add(change.table());
+        }
+        return effect;
     }
 
     private void checkTables(long timestamp) {

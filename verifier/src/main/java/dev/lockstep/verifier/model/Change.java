@@ -18,7 +18,7 @@ public record Change(
         Map<String, String> increments) {
     public enum Operation {
         INSERT,
-        /** {@code INSERT ... ON CONFLICT DO UPDATE} of all columns. Unlike an insert, it keeps a row's overflow error. */
+        /** {@code INSERT ... ON CONFLICT DO UPDATE} of all columns, which is how SQL replaces a row. */
         UPSERT,
         UPDATE,
         DELETE

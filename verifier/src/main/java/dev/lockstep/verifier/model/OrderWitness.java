@@ -48,10 +48,19 @@ public final class OrderWitness {
         return "SELECT count(*) FROM verify_order WHERE strpos(sql_log, ';%d@') > 0".formatted(transactionId);
     }
 
-    /** Returns the effect of the SQL transactions that {@code row} has recorded. */
-    public static Change createLogUpdate(Row row) {
+    /** Returns an update that changes nothing, and matches only directly after {@code sqlCount} SQL transactions. */
+    public static Change createVersionCheck(long sqlCount) {
         return Change.createUpdate(
-                TABLE_NAME, KEY, Map.of("sql_count", row.getValue(2), "sql_log", row.getValue(3)), Map.of());
+                TABLE_NAME,
+                Map.of("id", "0", "sql_count", Long.toString(sqlCount)),
+                Map.of(),
+                Map.of("sql_count", "0"));
+    }
+
+    /** Returns the effect of the SQL transaction with the number {@code sqlCount}, with the log that {@code row} has. */
+    public static Change createLogUpdate(Row row, long sqlCount) {
+        return Change.createUpdate(
+                TABLE_NAME, KEY, Map.of("sql_count", Long.toString(sqlCount), "sql_log", row.getValue(3)), Map.of());
     }
 
     public static long getSourceCount(Row row) {

@@ -1,6 +1,10 @@
 package dev.lockstep.verifier.model;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +21,8 @@ public final class TableModel {
     private final ZSet rows = new ZSet();
     private final Map<List<String>, Row> rowsByKey = new HashMap<>();
 
-    /** The keys of the rows that are in error. An overflowed cell keeps its last valid value in {@link #rows}. */
-    private final Set<List<String>> overflowedKeys = new HashSet<>();
+    /** By key, the names of the columns that are in error. An overflowed cell keeps its exact sum in {@link #rows}. */
+    private final SetMultimap<List<String>, String> overflowedColumns = HashMultimap.create();
 
     public TableModel(Table table) {
         this.table = table;
@@ -29,32 +33,46 @@ public final class TableModel {
         return rows;
     }
 
-    /** Returns whether an increment has overflowed in a row that was not replaced or deleted since. */
+    /** Returns whether the sum of a cell is out of range. */
     public boolean hasOverflow() {
-        return !overflowedKeys.isEmpty();
+        return !overflowedColumns.isEmpty();
     }
 
-    /** Returns false if the change is an update of an absent primary key. */
-    public boolean applyChange(Change change) {
+    /**
+     * What a change has done.
+     *
+     * @param isMissedUpdate whether it is an update of an absent primary key
+     * @param failsInSql whether PostgreSQL would refuse it, as an insert of an existing key or an overflow
+     */
+    public record Effect(long rowCount, boolean isMissedUpdate, boolean failsInSql) {}
+
+    public Effect applyChange(Change change) {
         if (change.operation() == Change.Operation.INSERT || change.operation() == Change.Operation.UPSERT) {
             Row row = Row.parse(
                     table.columns(),
                     index -> change.values().get(table.columns().get(index).name()));
-            if (change.operation() == Change.Operation.INSERT) {
-                clearOverflow(row);
+            Row replaced = rowsByKey.get(getKey(row));
+            if (replaced != null) {
+                deleteRow(replaced, 1);
             }
             insertRow(row, 1);
-            return true;
+            return new Effect(1, false, replaced != null && change.operation() == Change.Operation.INSERT);
         }
         boolean isKeyed = !keyNames.isEmpty() && keyNames.equals(change.key().keySet());
+        boolean isUpdate = change.operation() == Change.Operation.UPDATE;
         Map<Row, Long> matches = isKeyed ? findByKey(change.key()) : findByPredicate(change.key());
-        matches.forEach(this::deleteRow);
-        if (change.operation() == Change.Operation.DELETE) {
-            matches.keySet().forEach(this::clearOverflow);
-            return true;
+        boolean overflows = false;
+        for (Map.Entry<Row, Long> match : matches.entrySet()) {
+            if (isUpdate) {
+                overflows |= updateRow(match.getKey(), match.getValue(), change);
+            } else {
+                deleteRow(match.getKey(), match.getValue());
+            }
         }
-        matches.forEach((row, weight) -> insertRow(updateRow(row, change), weight));
-        return !isKeyed || !matches.isEmpty();
+        return new Effect(
+                matches.values().stream().mapToLong(Long::longValue).sum(),
+                isUpdate && isKeyed && matches.isEmpty(),
+                overflows);
     }
 
     private Map<Row, Long> findByKey(Map<String, String> key) {
@@ -72,37 +90,38 @@ public final class TableModel {
         return matches.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
-    private Row updateRow(Row row, Change change) {
+    /** Returns whether an increment leaves its cell out of range. */
+    private boolean updateRow(Row row, long weight, Change change) {
         List<String> values = new ArrayList<>(row.values());
+        Set<String> overflowed = new HashSet<>(overflowedColumns.get(getKey(row)));
         change.values()
                 .forEach((name, value) ->
                         values.set(table.getColumnIndex(name), getColumn(name).canonicalize(value)));
+        overflowed.removeAll(
+                Sets.union(change.values().keySet(), change.increments().keySet()));
         change.increments().forEach((name, increment) -> {
             int index = table.getColumnIndex(name);
-            String sum = table.columns().get(index).add(values.get(index), increment);
-            if (table.columns().get(index).isInRange(sum)) {
-                values.set(index, sum);
-            } else {
-                overflowedKeys.add(getKey(row));
+            values.set(index, getColumn(name).add(values.get(index), increment));
+            if (!getColumn(name).isInRange(values.get(index))) {
+                overflowed.add(name);
             }
         });
-        return Row.create(values);
-    }
-
-    private void clearOverflow(Row row) {
-        overflowedKeys.remove(getKey(row));
+        deleteRow(row, weight);
+        insertRow(Row.create(values), weight);
+        overflowedColumns.putAll(getKey(row), overflowed);
+        return !Collections.disjoint(overflowed, change.increments().keySet());
     }
 
     private void insertRow(Row row, long weight) {
-        Row replaced = keyNames.isEmpty() ? null : rowsByKey.put(getKey(row), row);
-        if (replaced != null) {
-            rows.add(replaced, -1);
+        if (!keyNames.isEmpty()) {
+            rowsByKey.put(getKey(row), row);
         }
         rows.add(row, weight);
     }
 
     private void deleteRow(Row row, long weight) {
         rowsByKey.remove(getKey(row));
+        overflowedColumns.removeAll(getKey(row));
         rows.add(row, -weight);
     }
 

@@ -12,12 +12,14 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 
@@ -46,16 +48,28 @@ public final class SqlConnection implements ReadConnection {
         });
     }
 
-    public void executeChanges(List<Change> changes) throws IOException {
-        executeStatement(changes.stream().map(SqlText::formatChange).collect(Collectors.joining(";")));
+    /** Sends the changes and then {@code laterStatements} without waiting in between, and returns the changes' row counts. */
+    public List<Long> executeChanges(List<Change> changes, String... laterStatements) throws IOException {
+        String text = Stream.concat(changes.stream().map(SqlText::formatChange), Stream.of(laterStatements))
+                .collect(Collectors.joining(";"));
+        return callDriver(() -> {
+            try (Statement statement = connection.createStatement()) {
+                List<Long> rowCounts = new ArrayList<>();
+                for (statement.execute(text); rowCounts.size() < changes.size(); statement.getMoreResults()) {
+                    rowCounts.add(statement.getLargeUpdateCount());
+                }
+                return rowCounts;
+            }
+        });
     }
 
-    /** Sends an insert as {@code COPY FROM STDIN}. */
-    public void copyRow(Change insert) throws IOException {
+    /** Sends an insert as {@code COPY FROM STDIN}, and returns its row count. */
+    public long copyRow(Change insert) throws IOException {
         String statement = "COPY %s (%s) FROM STDIN"
                 .formatted(insert.table(), String.join(", ", insert.values().keySet()));
         String line = SqlText.formatCopyLine(List.copyOf(insert.values().values()));
-        callDriver(() -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn(statement, new StringReader(line)));
+        return callDriver(
+                () -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn(statement, new StringReader(line)));
     }
 
     public long getTimestamp(String settingName) throws IOException {

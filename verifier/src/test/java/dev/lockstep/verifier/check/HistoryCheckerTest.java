@@ -36,6 +36,7 @@ import dev.lockstep.verifier.protocol.RequestException;
 import dev.lockstep.verifier.protocol.SubmitReply;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -254,7 +255,10 @@ final class HistoryCheckerTest {
         history.recordReferenceEvent(new FeedEvent(30, true, Map.of(), Set.of(JARS)));
         assertViolations();
 
-        acknowledgeTransaction(40, 0, List.of(createAdd("1", "-0.01")));
+        acknowledgeTransaction(35, 0, List.of(createAdd("1", "-0.01")));
+        publishRows(35, Map.of());
+        assertViolations();
+        acknowledgeTransaction(40, 0, List.of(createAdd("1", "0.01")));
         publishRows(40, Map.of());
         assertViolations(ATOMIC_DURABLE_COMMITS);
     }
@@ -267,7 +271,7 @@ final class HistoryCheckerTest {
 
     @Test
     void replaysSqlTransactionWithUnknownOutcomeAtItsWitnessedPosition() throws InterruptedException {
-        recordSqlWrite(SqlWrite.Outcome.UNKNOWN, 0, List.of(createInsert("1")));
+        recordSqlWrite(SqlWrite.Outcome.UNKNOWN, 0, List.of(createInsert("1").toUpsert(List.of("id"))));
         acknowledgeTransaction(20, 0, TRANSFER);
         acknowledgeTransaction(20, 2, TRANSFER);
         publishTables(20, "-5", "10", "0,0,1,;7@2,0");
@@ -279,6 +283,20 @@ final class HistoryCheckerTest {
         recordSqlWrite(SqlWrite.Outcome.ABORTED, 0, List.of());
         publishTables(20, "0", "0", "0,0,1,;7@1,0");
         assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    @Test
+    void detectsCommittedSqlInsertOfAnExistingKey() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.COMMITTED, 20, List.of(createInsert("1")));
+        publishTables(20, "0", "0", "0,0,1,;7@1,0");
+        assertViolations(Promise.CORRECT_RESULTS);
+    }
+
+    @Test
+    void detectsFalseSqlRowCount() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.COMMITTED, 20, List.of(OrderWitness.createVersionCheck(5)));
+        publishTables(20, "0", "0", "0,0,1,;7@1,0");
+        assertViolations(Promise.CORRECT_RESULTS);
     }
 
     @Test
@@ -329,7 +347,15 @@ final class HistoryCheckerTest {
 
     private void recordSqlWrite(SqlWrite.Outcome outcome, long timestamp, List<Change> changes) {
         History.Submission submission = history.beginSubmission();
-        history.recordSqlWrite(submission, new SqlWrite(7, changes, outcome, submission.readTimestamp(), timestamp));
+        history.recordSqlWrite(
+                submission,
+                new SqlWrite(
+                        7,
+                        changes,
+                        Collections.nCopies(changes.size(), 1L),
+                        outcome,
+                        submission.readTimestamp(),
+                        timestamp));
         history.endSubmission(submission);
     }
 

@@ -1,0 +1,202 @@
+package dev.lockstep.query.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.change.ChangeKind;
+import dev.lockstep.change.ChangeList;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.change.StatementHeader;
+import dev.lockstep.core.AbortedException;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.TableOverlay;
+import dev.lockstep.dataflow.write.TransactionEvaluation;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.Waiter;
+import dev.lockstep.query.budget.QueryMemory;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates an open transaction's statements on the gateway, so that the client gets their outcomes before the commit. It
+ * keeps the uploaded chunks for that, within a memory limit, and evaluates a table only when asked.
+ */
+final class OutcomePredictor implements AutoCloseable {
+    /** Leaves most of a user's memory to its queries during a large load, whose chunks are probably never needed. */
+    private static final long MAX_CHUNK_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+    private static final long MIN_RESERVED_BYTES = 8 << 10;
+
+    private final Backend backend;
+    private final Waiter waiter;
+    private final QueryMemory.Reservation reservation;
+    private final List<Chunk> chunks = new ArrayList<>();
+    private final Map<Integer, TableState> tables = new LinkedHashMap<>();
+    private @Nullable TransactionEvaluation evaluation;
+    private long chunkBytes;
+    private long builtChangeCount;
+
+    /** An uploaded chunk, with the transaction's changes from {@code fromChange} up to {@code toChange}. */
+    private record Chunk(ChangeSegment segment, long fromChange, long toChange) {}
+
+    private static final class TableState {
+        final TableDefinition definition;
+
+        @Nullable
+        TableOverlay overlay;
+
+        boolean readsRows;
+
+        /** Whether chunks with changes of the table have been discarded, so that it cannot be evaluated. */
+        boolean isDiscarded;
+
+        /** The number of the transaction's changes, of any table, that {@link #overlay} has passed. */
+        long evaluatedChangeCount;
+
+        TableState(TableDefinition definition) {
+            this.definition = definition;
+        }
+
+        void dropOverlay() {
+            overlay = null;
+            evaluatedChangeCount = 0;
+        }
+    }
+
+    OutcomePredictor(Backend backend, Waiter waiter) {
+        this.backend = backend;
+        this.waiter = waiter;
+        reservation = waiter.openHeapReservation();
+    }
+
+    /** Returns the findings for all tables so far. Those of a statement are valid only directly after its first evaluation. */
+    TransactionEvaluation getEvaluation() {
+        if (evaluation == null) {
+            evaluation = new TransactionEvaluation(backend.getWriteHeadroomBytes());
+        }
+        return evaluation;
+    }
+
+    /** Notes that the transaction has a change of {@code kind}, which must precede its chunk. */
+    void registerChange(TableDefinition table, ChangeKind kind) {
+        TableState state = tables.computeIfAbsent(table.id(), _ -> new TableState(table));
+        if (kind.readsRows() && !state.readsRows) {
+            state.readsRows = true;
+            state.dropOverlay();
+        }
+    }
+
+    void addChunk(ChangeSegment segment, int changeCount) {
+        if (tables.values().stream().anyMatch(state -> !state.isDiscarded)) {
+            chunks.add(new Chunk(segment, builtChangeCount, builtChangeCount + changeCount));
+            chunkBytes += segment.getSizeBytes();
+            reserveMemory();
+        }
+        builtChangeCount += changeCount;
+    }
+
+    /** Forgets all rows and findings, so that tables are evaluated again from the first statement. */
+    void restartEvaluation() {
+        tables.values().forEach(TableState::dropOverlay);
+        evaluation = null;
+    }
+
+    /**
+     * Evaluates the statements of {@code table} that are new since the last call. Returns false if that exceeds the memory.
+     *
+     * @param openStatements the changes that follow the uploaded chunks, with their handles in {@code openPool}
+     */
+    boolean tryEvaluateTable(
+            TableDefinition table,
+            Supplier<Snapshot> snapshots,
+            List<StatementChanges> openStatements,
+            ValuePool openPool) {
+        TableState state = requireNonNull(tables.get(table.id()));
+        if (state.overlay == null && !state.isDiscarded) {
+            state.overlay = new TableOverlay(
+                    table, new SnapshotRows(backend, waiter, table, state.readsRows, snapshots), state.readsRows);
+        }
+        for (int index = 0; index < chunks.size(); index++) {
+            Chunk chunk = chunks.get(index);
+            if (chunk.toChange > state.evaluatedChangeCount && !state.isDiscarded) {
+                ChangeList changes = new ChangeList();
+                ValuePool pool = new ValuePool();
+                chunk.segment.appendTo(changes, new ColumnCodec(), pool);
+                StatementHeader header = requireNonNull(chunk.segment.findHeader());
+                evaluateChunk(
+                        state,
+                        StatementChanges.splitChanges(changes, header.firstStatementIndex(), header.changeCounts()),
+                        chunk.fromChange,
+                        pool);
+            }
+        }
+        evaluateChunk(state, openStatements, builtChangeCount, openPool);
+        if (state.overlay != null) {
+            state.overlay.finishStatements();
+            reserveMemory();
+        }
+        return !state.isDiscarded;
+    }
+
+    /** Returns the error for a statement whose outcome is needed, and for which {@link #tryEvaluateTable} has failed. */
+    static LockstepException createLimitError(TableDefinition table) {
+        return LockstepException.format(
+                ErrorCode.LIMIT_EXCEEDED,
+                "evaluating the transaction's uncommitted changes to table \"%s\" exceeds the gateway's memory for one user; commit them first",
+                table.name());
+    }
+
+    @Override
+    public void close() {
+        reservation.close();
+    }
+
+    private void evaluateChunk(TableState state, List<StatementChanges> statements, long fromChange, ValuePool pool) {
+        List<StatementChanges> newStatements = statements.stream()
+                .filter(statement -> fromChange + statement.from() >= state.evaluatedChangeCount
+                        && statement.getFirstShape().getTableId() == state.definition.id())
+                .toList();
+        if (state.overlay != null && !newStatements.isEmpty()) {
+            waiter.checkCanceled();
+            state.overlay.addStatements(getEvaluation(), newStatements, pool);
+            state.evaluatedChangeCount = fromChange + statements.getLast().to();
+            reserveMemory();
+        }
+    }
+
+    /** Discards everything if the memory is exhausted.  */
+    private void reserveMemory() {
+        long sizeBytes = chunkBytes;
+        for (TableState state : tables.values()) {
+            sizeBytes += state.overlay == null ? 0 : state.overlay.getSizeBytes();
+        }
+        if (chunkBytes > MAX_CHUNK_BYTES || !tryResize(sizeBytes)) {
+            for (TableState state : tables.values()) {
+                state.isDiscarded = true;
+                state.dropOverlay();
+            }
+            chunks.clear();
+            chunkBytes = 0;
+            reservation.close();
+        }
+    }
+
+    /** A small transaction is covered by its connection's reservation, and so takes no shared lock. */
+    private boolean tryResize(long sizeBytes) {
+        try {
+            reservation.resize(sizeBytes < MIN_RESERVED_BYTES ? 0 : sizeBytes);
+            return true;
+        } catch (AbortedException _) {
+            return false;
+        }
+    }
+}

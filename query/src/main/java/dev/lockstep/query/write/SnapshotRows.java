@@ -1,0 +1,121 @@
+package dev.lockstep.query.write;
+
+import dev.lockstep.change.RowRule;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.write.StoredRows;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.Waiter;
+import dev.lockstep.query.read.QueryMeter;
+import dev.lockstep.query.read.ScanSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one table's committed rows from the workers. */
+final class SnapshotRows implements StoredRows {
+    private final Backend backend;
+    private final Waiter waiter;
+    private final TableDefinition table;
+    private final boolean readsValues;
+    private final Supplier<Snapshot> snapshots;
+    private final ValuePool pool = new ValuePool();
+
+    /**
+     * @param readsValues whether lookups need the columns outside the key
+     * @param snapshots chooses the snapshot of each lookup or scan
+     */
+    SnapshotRows(
+            Backend backend, Waiter waiter, TableDefinition table, boolean readsValues, Supplier<Snapshot> snapshots) {
+        this.backend = backend;
+        this.waiter = waiter;
+        this.table = table;
+        this.readsValues = readsValues;
+        this.snapshots = snapshots;
+    }
+
+    /** Returns false for a table that an open transaction has created. */
+    static boolean isCommitted(TableDefinition table, Catalog catalog) {
+        return catalog.findRelation(table.id()) instanceof CatalogTable committed
+                && committed.definition().equals(table);
+    }
+
+    @Override
+    public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
+        BitSet columns = new BitSet();
+        columns.set(0, readsValues ? table.columns().size() : 0);
+        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, keyPool), columns, consumer);
+    }
+
+    /**
+     * Lets the workers filter by the predicates, unless an earlier rule may have changed what one of them reads.
+     */
+    @Override
+    public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
+        BitSet columns = new BitSet();
+        BitSet assignedColumns = new BitSet();
+        List<Expression> predicates = new ArrayList<>();
+        for (int index = 0; index < rules.size(); index++) {
+            RowRule rule = rules.get(index);
+            BitSet predicateColumns = Expressions.getReferencedColumns(rule.predicate());
+            columns.or(predicateColumns);
+            if (index >= firstRuleIndex) {
+                predicates.add(predicateColumns.intersects(assignedColumns) ? Expressions.TRUE : rule.predicate());
+            }
+            for (RowRule.Assignment assignment : rule.assignments()) {
+                columns.or(Expressions.getReferencedColumns(assignment.value()));
+                assignedColumns.set(assignment.columnIndex());
+            }
+        }
+        readRows(Expressions.or(predicates), null, columns, consumer);
+    }
+
+    @Override
+    public long estimateScanSize() {
+        return 0;
+    }
+
+    /** Passes on rows that have their key and {@code columns}, and NULL elsewhere. */
+    private void readRows(Expression filter, byte @Nullable [] keys, BitSet columns, RowConsumer consumer) {
+        Snapshot snapshot = snapshots.get();
+        if (!isCommitted(table, snapshot.catalog())) {
+            return;
+        }
+        table.primaryKey().forEach(columns::set);
+        List<Integer> columnList = columns.stream().boxed().toList();
+        ReadRequest request =
+                new ReadRequest(table.id(), snapshot.timestamp(), filter, columnList, ReadRequest.START, keys, true);
+        try (QueryMeter meter = new QueryMeter(waiter)) {
+            passRows(
+                    new ScanSource(sent -> backend.openScan(snapshot, sent), request, waiter, meter, pool),
+                    columnList,
+                    consumer);
+        }
+    }
+
+    private void passRows(ScanSource scan, List<Integer> columnList, RowConsumer consumer) {
+        for (Batch rows; (rows = scan.fetchBatch()) != null; pool.sweep()) {
+            long[] nulls = new long[rows.getRowCount()];
+            Arrays.fill(nulls, Words.NULL);
+            long[][] tableColumns = new long[table.columns().size()][];
+            Arrays.fill(tableColumns, nulls);
+            for (int index = 0; index < columnList.size(); index++) {
+                tableColumns[columnList.get(index)] = rows.getColumn(index);
+            }
+            if (!consumer.acceptRows(new Batch(tableColumns, rows.getWeights(), rows.getRowCount()), pool)) {
+                return;
+            }
+        }
+    }
+}

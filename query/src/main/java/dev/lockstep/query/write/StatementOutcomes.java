@@ -1,0 +1,178 @@
+package dev.lockstep.query.write;
+
+import dev.lockstep.change.ChangeKind;
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.CommitConditions;
+import dev.lockstep.change.RowCountOffsets;
+import dev.lockstep.change.StatementChanges;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.TransactionEvaluation;
+import dev.lockstep.dataflow.write.WriteFailure;
+import dev.lockstep.dataflow.write.WriteOutcome;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.Waiter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The outcomes of one transaction's write statements: those that its client has received, and those that are open. */
+final class StatementOutcomes implements AutoCloseable {
+    private final Backend backend;
+    private final Waiter waiter;
+    private final ValuePool openPool;
+    private final Supplier<List<StatementChanges>> openChanges;
+    private final OutcomePredictor predictor;
+    private final List<PendingStatement> openStatements = new ArrayList<>();
+    private final Set<TableDefinition> conditionalTables = new LinkedHashSet<>();
+    private final RowCountOffsets reportedOffsets = new RowCountOffsets();
+
+    /** The reported inserts that were too large to be checked for duplicate keys before the commit. */
+    private final BitSet uncheckedStatements = new BitSet();
+
+    private @Nullable Snapshot strictSnapshot;
+    private int reportedCount;
+    private boolean isCheckedForCommit;
+    private boolean isResolvable = true;
+    private boolean hasFailedStatement;
+
+    /** @param openChanges lists the changes that are not in a chunk yet, whose handles are in {@code openPool} */
+    StatementOutcomes(
+            Backend backend, Waiter waiter, ValuePool openPool, Supplier<List<StatementChanges>> openChanges) {
+        this.backend = backend;
+        this.waiter = waiter;
+        this.openPool = openPool;
+        this.openChanges = openChanges;
+        predictor = new OutcomePredictor(backend, waiter);
+    }
+
+    /** Notes the kind of a statement's first change. */
+    void registerChange(PendingStatement statement, ChangeKind kind) {
+        predictor.registerChange(statement.table, kind);
+        statement.readsRows = kind.readsRows();
+        statement.isConditional = kind.readsRows() || (kind.isInsert() && statement.table.hasPrimaryKey());
+        if (statement.isConditional) {
+            conditionalTables.add(statement.table);
+        }
+    }
+
+    void addChunk(ChangeSegment chunk, int changeCount) {
+        predictor.addChunk(chunk, changeCount);
+    }
+
+    /** Adds a statement that has all its changes. */
+    void addStatement(PendingStatement statement) {
+        openStatements.add(statement);
+    }
+
+    boolean isConditional() {
+        return !conditionalTables.isEmpty();
+    }
+
+    boolean dependsOnTablesOf(Catalog catalog) {
+        return conditionalTables.stream().anyMatch(table -> SnapshotRows.isCommitted(table, catalog));
+    }
+
+    boolean hasFailedStatement() {
+        return hasFailedStatement;
+    }
+
+    /** Predicts the outcomes of the open statements. It does nothing after a failure or once the commit has begun. */
+    void resolveStatements() {
+        if (openStatements.isEmpty() || !isResolvable) {
+            return;
+        }
+        isResolvable = false;
+        Map<Integer, Boolean> isEvaluatedByTable = new HashMap<>();
+        for (PendingStatement statement : openStatements) {
+            if (statement.isConditional
+                    && !isEvaluatedByTable.computeIfAbsent(
+                            statement.table.id(),
+                            _ -> predictor.tryEvaluateTable(
+                                    statement.table, this::chooseSnapshot, openChanges.get(), openPool))) {
+                if (statement.readsRows) {
+                    throw OutcomePredictor.createLimitError(statement.table);
+                }
+                uncheckedStatements.set(statement.index);
+            }
+        }
+        reportOutcomes(
+                predictor.getEvaluation().getOffsets(),
+                predictor.getEvaluation().findFailure(0));
+        isResolvable = true;
+    }
+
+    /** Evaluates all statements again at {@code snapshot}, and throws unless each has its reported outcome. */
+    void checkOutcomes(Snapshot snapshot) {
+        if (uncheckedStatements.isEmpty() && !dependsOnTablesOf(snapshot.catalog())) {
+            isCheckedForCommit = true;
+            return;
+        }
+        predictor.restartEvaluation();
+        for (TableDefinition table : conditionalTables) {
+            if (!predictor.tryEvaluateTable(table, () -> snapshot, openChanges.get(), openPool)) {
+                throw OutcomePredictor.createLimitError(table);
+            }
+        }
+        TransactionEvaluation evaluation = predictor.getEvaluation();
+        reportOutcomes(evaluation.getOffsets(), evaluation.findFailure(0));
+        if (!evaluation.getOffsets().equals(reportedOffsets)) {
+            throw WriteFailure.ROW_COUNT_CONFLICT.toException();
+        }
+        isCheckedForCommit = true;
+    }
+
+    /** Leaves the open statements to the workers, and returns the conditions under which they may commit. */
+    CommitConditions beginCommit() {
+        isResolvable = false;
+        return new CommitConditions(
+                reportedCount, reportedOffsets, isCheckedForCommit ? Long.MAX_VALUE : backend.getWriteHeadroomBytes());
+    }
+
+    /** Resolves the open statements by the workers' outcome, and throws if they have aborted the transaction. */
+    void finishCommit(WriteOutcome outcome) {
+        reportOutcomes(outcome.offsets(), outcome.failure());
+    }
+
+    @Override
+    public void close() {
+        predictor.close();
+    }
+
+    /** Resolves the open statements that precede {@code failure}, and throws it unless its statement is incomplete. */
+    private void reportOutcomes(RowCountOffsets offsets, @Nullable WriteFailure failure) {
+        int completeCount = reportedCount + openStatements.size();
+        int failedIndex = failure == null ? completeCount : failure.statementIndex();
+        openStatements.stream()
+                .filter(statement -> statement.index < failedIndex)
+                .forEach(statement -> statement.resolveRowCount(offsets));
+        if (failure != null && failedIndex < completeCount) {
+            hasFailedStatement = failedIndex >= reportedCount;
+            boolean wasPredictedToSucceed = !hasFailedStatement
+                    && failedIndex != WriteFailure.COMMIT_INDEX
+                    && !uncheckedStatements.get(failedIndex);
+            throw (wasPredictedToSucceed ? WriteFailure.forConflict(failure.message()) : failure).toException();
+        }
+        reportedOffsets.addOffsets(offsets.selectStatements(reportedCount, completeCount));
+        reportedCount = completeCount;
+        openStatements.clear();
+    }
+
+    /** Returns the newest published state that includes every commit before the transaction's first prediction. */
+    private Snapshot chooseSnapshot() {
+        if (strictSnapshot == null) {
+            strictSnapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+        }
+        return new Snapshot(
+                Math.max(strictSnapshot.timestamp(), backend.getPublishedTimestamp()), backend.getCachedCatalog());
+    }
+}
