@@ -49,6 +49,7 @@ final class KafkaBroker {
                 sasl.enabled.mechanisms=PLAIN
                 listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader='%5$s';
                 log.dirs=%4$s
+                log.cleaner.backoff.ms=200
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=500
                 transaction.state.log.replication.factor=1
@@ -83,6 +84,10 @@ final class KafkaBroker {
 
     void killProcess() throws InterruptedException {
         process.destroyForcibly().waitFor();
+    }
+
+    Path getDirectory() {
+        return directory;
     }
 
     Admin createAdmin() {

@@ -2,15 +2,21 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -18,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(600)
@@ -93,16 +100,98 @@ final class KafkaSourceIT {
         }
         createSource("expired", ", start_offsets = '0:0'");
 
-        waitForError("expired", "unread records were deleted");
-        assertThat(lockstep.queryRows("SELECT id FROM expired")).isEmpty();
+        acceptGap("expired", "unread records were deleted");
+        lockstep.waitForRows("SELECT id FROM expired", List.of("2"));
+    }
+
+    @Test
+    void stopsIfANewPartitionWasTrimmedBeforeItWasFound() throws Throwable {
+        createSourceWithRecord("trimmed");
+        runWhileStopped("trimmed", () -> {
+            try (Admin admin = broker.createAdmin()) {
+                admin.createPartitions(Map.of("trimmed", NewPartitions.increaseTo(2)))
+                        .all()
+                        .get();
+                sendRecords("trimmed", 1, formatRecord("trimmed", "2"), formatRecord("trimmed", "3"));
+                admin.deleteRecords(Map.of(new TopicPartition("trimmed", 1), RecordsToDelete.beforeOffset(1)))
+                        .all()
+                        .get();
+            }
+        });
+
+        acceptGap("trimmed", "unread records were deleted");
+        lockstep.waitForRows("SELECT id FROM trimmed", List.of("1", "3"));
+    }
+
+    @Test
+    void stopsIfTheLogIsTruncatedAndFilledPastItsPosition() throws Throwable {
+        createSourceWithRecord("truncated");
+        Path segment = broker.getDirectory().resolve("truncated-0/00000000000000000000.log");
+        byte[] firstRecord = Files.readAllBytes(segment);
+        sendRecords("truncated", 0, formatRecord("truncated", "2"));
+        lockstep.waitForRows("SELECT id FROM truncated", List.of("1", "2"));
+        runWhileStopped("truncated", () -> {
+            broker.killProcess();
+            Files.write(segment, firstRecord);
+            broker.startProcess();
+            sendRecords("truncated", 0, formatRecord("truncated", "3"), formatRecord("truncated", "4"));
+        });
+
+        acceptGap("truncated", "was truncated");
+        lockstep.waitForRows("SELECT id FROM truncated", List.of("1", "2", "4"));
+    }
+
+    @Test
+    void stopsIfCompactionHasDeletedUnreadRecords() throws Exception {
+        try (Admin admin = broker.createAdmin();
+                Producer<String, String> producer = broker.createProducer(Map.of());
+                Consumer<String, String> consumer = broker.createConsumer()) {
+            Map<String, String> settings =
+                    Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+            admin.createTopics(List.of(new NewTopic("compacted", 1, (short) 1).configs(settings)))
+                    .all()
+                    .get();
+            consumer.assign(List.of(new TopicPartition("compacted", 0)));
+            waitUntil(() -> {
+                producer.send(new ProducerRecord<>("compacted", "key", formatRecord("compacted", "1")))
+                        .get();
+                consumer.seekToBeginning(consumer.assignment());
+                assertThat(consumer.poll(Duration.ofSeconds(1))
+                                .iterator()
+                                .next()
+                                .offset())
+                        .isPositive();
+            });
+        }
+        lockstep.execute("CREATE TABLE compacted (id int PRIMARY KEY)");
+        createSource("compacted", "");
+
+        waitForError("compacted", "compaction may have deleted");
+        lockstep.execute("ALTER SOURCE compacted SET (allow_compaction = true)");
+        acceptGap("compacted", "compaction may have deleted");
+        lockstep.waitForRows("SELECT id FROM compacted", List.of("1"));
+    }
+
+    @Test
+    void countsItsLagTowardAFreshnessBound() throws Throwable {
+        createSourceWithRecord("bounded");
+        Database bounded = new Database(() -> {
+            Connection connection = lockstep.factory().connect();
+            connection.createStatement().execute("SET min_timestamp = 0; SET max_staleness = '3s'");
+            return connection;
+        });
+        bounded.waitForRows("SELECT id FROM bounded", List.of("1"));
+
+        runWhileStopped(
+                "bounded",
+                () -> waitUntil(() -> assertThatThrownBy(() -> bounded.queryRows("SELECT id FROM bounded"))
+                        .hasMessageContaining("source")));
+        bounded.waitForRows("SELECT id FROM bounded", List.of("1"));
     }
 
     @Test
     void stopsIfTheTopicIsReplacedAndFilledPastItsPosition() throws Exception {
-        createTopicAndTable("replaced");
-        sendRecords("replaced", 0, formatRecord("replaced", "1"));
-        createSource("replaced", "");
-        lockstep.waitForRows("SELECT id FROM replaced", List.of("1"));
+        createSourceWithRecord("replaced");
 
         String owner = cluster.getConnectorStatus("replaced", "gateway");
         cluster.sendSignal("STOP", owner);
@@ -114,8 +203,8 @@ final class KafkaSourceIT {
             cluster.sendSignal("CONT", owner);
         }
 
-        waitForError("replaced", "was replaced");
-        assertThat(lockstep.queryRows("SELECT id FROM replaced")).containsExactly("1");
+        acceptGap("replaced", "was replaced");
+        lockstep.waitForRows("SELECT id FROM replaced", List.of("1", "2", "3"));
     }
 
     @Test
@@ -162,6 +251,31 @@ final class KafkaSourceIT {
             cluster.sendSignal("CONT", owner);
         }
         ledger.waitForProgress();
+    }
+
+    /** Checks that the source's table stays unavailable, also after a retry, until the gap is accepted. */
+    private static void acceptGap(String name, String expectedError) throws Exception {
+        waitForError(name, expectedError);
+        lockstep.execute("ALTER SOURCE %s RETRY".formatted(name));
+        assertThatThrownBy(() -> lockstep.queryRows("SELECT id FROM " + name)).hasMessageContaining("is unavailable");
+        lockstep.execute("ALTER SOURCE %s ACCEPT GAP".formatted(name));
+    }
+
+    /** Runs {@code action} while the broker refuses the source's password. */
+    private static void runWhileStopped(String name, Executable action) throws Throwable {
+        lockstep.execute("""
+                ALTER SOURCE %s SET (bootstrap_servers = '%s', security_protocol = sasl_plaintext, sasl_mechanism = plain,
+                    user = reader, password = 'incorrect')""".formatted(name, broker.getSaslAddress()));
+        waitForError(name, "Authentication failed");
+        action.execute();
+        lockstep.execute("ALTER SOURCE %s SET (password = '%s')".formatted(name, KafkaBroker.PASSWORD));
+    }
+
+    private static void createSourceWithRecord(String name) throws Exception {
+        createTopicAndTable(name);
+        sendRecords(name, 0, formatRecord(name, "1"));
+        createSource(name, "");
+        lockstep.waitForRows("SELECT id FROM " + name, List.of("1"));
     }
 
     private static void createTopicAndTable(String name) throws Exception {

@@ -63,7 +63,7 @@ public final class ConnectorCluster {
     private final GatewayServer server;
     private final HttpClient http = HttpClient.newHttpClient();
 
-    private ConnectorCluster() {
+    public ConnectorCluster() {
         directory = Path.of("target", "cluster-" + UUID.randomUUID());
         NodeEnvironment sequencerEnvironment = startEnvironment(NodeRole.SEQUENCER);
         List<Address> addresses = List.of(sequencerEnvironment.getNetwork().getLocalAddress());

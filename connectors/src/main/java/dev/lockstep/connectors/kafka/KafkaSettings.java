@@ -26,8 +26,6 @@ final class KafkaSettings {
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORD_COUNT);
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 5000);
-        // A request for offsets queues behind a waiting fetch.
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         return settings;
     }
 

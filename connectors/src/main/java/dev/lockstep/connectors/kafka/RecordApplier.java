@@ -36,7 +36,8 @@ final class RecordApplier {
         rejectionDraft = context.getCluster().createDraft(ConnectorTable.REJECTED_RECORDS, writer.getBuilder());
     }
 
-    void applyRecord(ConsumerRecord<byte[], byte[]> record) {
+    /** Adds to the open transaction, which the caller commits. */
+    void addRecord(ConsumerRecord<byte[], byte[]> record) {
         try {
             if (record.value() == null || !reader.readTransaction(new ByteArrayInputStream(record.value()))) {
                 rejectRecord(record, "the record has no value");
@@ -44,7 +45,6 @@ final class RecordApplier {
         } catch (LockstepException | IOException failure) {
             rejectRecord(record, String.valueOf(failure.getMessage()));
         }
-        writer.commitTransaction(Integer.toString(record.partition()), record.offset() + 1);
     }
 
     private void rejectRecord(ConsumerRecord<byte[], byte[]> record, String error) {

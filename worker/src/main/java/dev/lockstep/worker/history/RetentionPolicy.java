@@ -5,6 +5,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.topology.HistoryHold;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -22,6 +23,9 @@ public record RetentionPolicy(
         Map<Integer, Long> retentionMillisByView, int viewIdLimit, Collection<HistoryHold> holds) {
     static final long DEFAULT_RETENTION_MILLIS = CatalogView.DEFAULT_HISTORY_RETENTION.toMillis();
 
+    /** Bounds the history that a dead sink keeps on the log nodes. The sink then takes a new snapshot. */
+    static final long MAX_HOLD_MILLIS = Duration.ofHours(1).toMillis();
+
     private record RetentionClass(long retentionMillis, boolean isHeld) {}
 
     public static RetentionPolicy of(Catalog catalog, Collection<HistoryHold> holds) {
@@ -35,9 +39,10 @@ public record RetentionPolicy(
     /** Returns whether the deltas of {@code viewId} up to {@code timestamp}, which is {@code ageMillis} old, are kept. */
     boolean isRetained(int viewId, long timestamp, long ageMillis) {
         return ageMillis <= retentionMillisByView.getOrDefault(viewId, DEFAULT_RETENTION_MILLIS)
-                || holds.stream()
-                        .anyMatch(hold -> hold.afterTimestamp() < timestamp
-                                && hold.viewIds().contains(viewId));
+                || (ageMillis <= MAX_HOLD_MILLIS
+                        && holds.stream()
+                                .anyMatch(hold -> hold.afterTimestamp() < timestamp
+                                        && hold.viewIds().contains(viewId)));
     }
 
     /** Returns whether those deltas are retained, or an {@code AS OF} read may need them after a restore. */

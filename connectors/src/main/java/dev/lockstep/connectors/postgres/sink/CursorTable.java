@@ -8,6 +8,7 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,44 +20,65 @@ final class CursorTable {
     private final Connection connection;
     private final String name;
     private final String[] targetNames;
+    private final SinkIdentity identity;
 
-    CursorTable(PostgresDatabase database, Connection connection, List<String> targetNames) {
+    private record Claim(String tableName, String sinkName, SinkIdentity owner, long cursor) {}
+
+    CursorTable(PostgresDatabase database, Connection connection, List<String> viewNames) throws SQLException {
         this.context = database.context();
         this.connection = connection;
         this.name = database.qualifyName("lockstep_cursors");
-        this.targetNames = targetNames.toArray(String[]::new);
+        this.identity = SinkIdentity.fetchIdentity(context);
+        this.targetNames = queryRows(
+                        connection, "SELECT DISTINCT unnest(?::text[])::name", row -> row.getString(1), (Object)
+                                viewNames.toArray(String[]::new))
+                .toArray(String[]::new);
+        if (targetNames.length < viewNames.size()) {
+            throw ConnectorException.createPermanent(
+                    "the views %s would share a table, because PostgreSQL keeps only the first 63 bytes of a name",
+                    viewNames);
+        }
     }
 
-    /** Locks the sink's rows and returns its cursor. It takes over the rows of a dropped sink of the same name. */
+    /**
+     * Locks the sink's rows and returns its cursor. It takes over the rows of an earlier sink of the same cluster and name,
+     * without their cursor.
+     */
     long claimTables() throws SQLException {
         executeUpdate(connection, """
                 CREATE TABLE IF NOT EXISTS %s (table_name text PRIMARY KEY, sink_name text NOT NULL,
                     instance_id text NOT NULL, cursor_timestamp bigint NOT NULL)""".formatted(name));
         String sinkName = context.getDefinition().name();
-        List<Long> cursors = queryRows(
+        List<Claim> claims = queryRows(
                 connection,
                 """
                 INSERT INTO %s AS c SELECT unnest(?::text[]), ?, ?, 0 ON CONFLICT (table_name) DO UPDATE
-                SET instance_id = excluded.instance_id,
-                    cursor_timestamp = CASE c.instance_id WHEN excluded.instance_id THEN c.cursor_timestamp ELSE 0 END
-                WHERE c.sink_name = excluded.sink_name RETURNING cursor_timestamp""".formatted(name),
-                row -> row.getLong(1),
+                SET sink_name = c.sink_name RETURNING table_name, sink_name, instance_id, cursor_timestamp""".formatted(name),
+                row -> new Claim(
+                        row.getString(1), row.getString(2), SinkIdentity.parseText(row.getString(3)), row.getLong(4)),
                 targetNames,
                 sinkName,
-                context.getOption("instance_id"));
-        if (cursors.size() < targetNames.length) {
-            throw ConnectorException.createPermanent(
-                    "one of the tables %s belongs to another sink, according to %s", List.of(targetNames), name);
+                identity.formatText());
+        Set<Long> cursors = new HashSet<>();
+        for (Claim claim : claims) {
+            if (!claim.sinkName.equals(sinkName) || !identity.succeeds(claim.owner)) {
+                throw ConnectorException.createPermanent(
+                        "table \"%s\" belongs to another sink: \"%s\" with instance_id=%s;"
+                                + " if that no longer exists, delete its rows from %s",
+                        claim.tableName, claim.sinkName, claim.owner.formatText(), name);
+            }
+            cursors.add(identity.continues(claim.owner) ? claim.cursor : NO_CURSOR);
         }
         // Checked under the locks, so that a dropped sink cannot take the rows back from its successor.
         context.checkActive(context.getCluster().fetchCatalog());
-        if (Set.copyOf(cursors).size() == 1) {
-            return cursors.getFirst();
-        }
+        long cursor = cursors.size() == 1 ? cursors.iterator().next() : NO_CURSOR;
         executeUpdate(
-                connection, "UPDATE %s SET cursor_timestamp = 0 WHERE table_name = ANY (?)".formatted(name), (Object)
-                        targetNames);
-        return NO_CURSOR;
+                connection,
+                "UPDATE %s SET instance_id = ?, cursor_timestamp = ? WHERE table_name = ANY (?)".formatted(name),
+                identity.formatText(),
+                cursor,
+                targetNames);
+        return cursor;
     }
 
     /** Throws unless the cursor is expectedTimestamp. The rows stay locked until the transaction ends. */
@@ -67,11 +89,12 @@ final class CursorTable {
                         .formatted(name),
                 newTimestamp,
                 targetNames,
-                context.getOption("instance_id"),
+                identity.formatText(),
                 expectedTimestamp);
         if (rowCount != targetNames.length) {
             throw ConnectorException.createTransient(
-                    "the cursor is no longer at timestamp=%d: another gateway has run the sink", expectedTimestamp);
+                    "the cursor is no longer at timestamp=%d: another gateway, or a copy of the cluster, has run the sink",
+                    expectedTimestamp);
         }
     }
 }

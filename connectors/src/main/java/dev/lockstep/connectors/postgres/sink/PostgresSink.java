@@ -28,6 +28,9 @@ public final class PostgresSink implements Connector {
     private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
+    /** The failures after which a feed cannot resume from its cursor. */
+    private static final Set<ErrorCode> SNAPSHOT_CAUSES = Set.of(ErrorCode.CURSOR_EXPIRED, ErrorCode.LIMIT_EXCEEDED);
+
     private final ConnectorContext context;
     private final GatewayAccess cluster;
     private final PostgresDatabase database;
@@ -60,9 +63,12 @@ public final class PostgresSink implements Connector {
                     SnapshotSpool spool = new SnapshotSpool()) {
                 copyEvents(feed, spool, writer, views);
             } catch (LockstepException failure) {
-                if (failure.getCode() != ErrorCode.CURSOR_EXPIRED) {
+                if (writer.getCursor() == CursorTable.NO_CURSOR || !SNAPSHOT_CAUSES.contains(failure.getCode())) {
                     throw failure;
                 }
+                // If the cursor is that of a running copy of this cluster, it advances meanwhile and the reset fails.
+                connection.rollback();
+                Thread.sleep(IDLE_COMMIT_INTERVAL.multipliedBy(4));
                 writer.resetCursor();
                 throw ConnectorException.createTransient("%s; the sink takes a new snapshot", failure.getMessage());
             }
@@ -90,6 +96,7 @@ public final class PostgresSink implements Connector {
                 if (event == lastConsistent && (writer.hasChanges() || commitTimer.restartIfElapsed())) {
                     writer.commitChanges(event.timestamp());
                     context.reportPosition(Long.toString(event.timestamp()));
+                    context.reportCurrentAsOf(event.timestamp());
                 }
                 for (FeedEvent.ViewError error : event.errors()) {
                     context.reportSuspension("view \"%s\" is in error: %s"

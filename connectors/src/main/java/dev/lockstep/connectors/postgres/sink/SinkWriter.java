@@ -16,7 +16,7 @@ final class SinkWriter {
     private long cursor;
     private boolean isInTransaction;
 
-    /** Creates the missing tables and reads the cursor. A missing table of a running sink causes a new snapshot. */
+    /** Claims the tables and reads the cursor. A missing table causes a snapshot, whose transaction creates it. */
     SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views) throws SQLException {
         this.connection = connection;
         cursors = new CursorTable(
@@ -26,7 +26,7 @@ final class SinkWriter {
                 .toList();
         cursor = cursors.claimTables();
         for (TargetTable table : tables) {
-            if (table.createIfAbsent()) {
+            if (!table.checkExisting()) {
                 cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
                 cursor = CursorTable.NO_CURSOR;
             }
@@ -57,7 +57,6 @@ final class SinkWriter {
 
     /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
     void resetCursor() throws SQLException {
-        connection.rollback();
         commitCursor(CursorTable.NO_CURSOR);
     }
 
@@ -76,7 +75,7 @@ final class SinkWriter {
         }
         for (TargetTable table : tables) {
             if (isFirstWrite && cursor == CursorTable.NO_CURSOR) {
-                table.deleteAllRows();
+                table.prepareSnapshot();
             }
             table.writeChanges();
         }

@@ -53,29 +53,19 @@ final class TargetTable {
         this.columns = columns;
     }
 
-    /** Returns whether the table was created. An existing one must be a sink's, with the view's columns. */
-    boolean createIfAbsent() throws SQLException {
+    /** Returns whether the table exists. If so, it must be a sink's, with the view's columns. */
+    boolean checkExisting() throws SQLException {
         List<String> existing = queryRows(
                 connection, """
                 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
                 WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped""", row -> SqlText.quoteIdentifier(row.getString(1)) + " " + row.getString(2), name);
-        List<String> expected = new ArrayList<>();
-        for (Column column : columns) {
-            DataType type = column.type().kind() == DataType.UNKNOWN.kind() ? DataType.TEXT : column.type();
-            expected.add(SqlText.quoteIdentifier(column.name()) + " " + type);
-        }
-        expected.add(SqlText.quoteIdentifier(HASH_COLUMN) + " uuid");
-        if (existing.isEmpty()) {
-            executeUpdate(connection, "CREATE TABLE %s (%s)".formatted(name, String.join(", ", expected)));
-            // Without a replica identity, a publication of all tables would forbid deletes.
-            executeUpdate(connection, "ALTER TABLE %s REPLICA IDENTITY FULL".formatted(name));
-            executeUpdate(connection, "CREATE INDEX ON %s (%s)".formatted(name, HASH_COLUMN));
-        } else if (!existing.containsAll(expected)) {
-            expected.removeAll(existing);
+        List<String> missing = listColumnDefinitions();
+        missing.removeAll(existing);
+        if (!existing.isEmpty() && !missing.isEmpty()) {
             throw ConnectorException.createPermanent(
-                    "table %s exists without the columns %s; drop it, and the sink creates it", name, expected);
+                    "table %s exists without the columns %s; drop it, and the sink creates it", name, missing);
         }
-        return existing.isEmpty();
+        return !existing.isEmpty();
     }
 
     long getBufferedBytes() {
@@ -94,9 +84,16 @@ final class TargetTable {
         pool.sweep();
     }
 
-    /** TRUNCATE would show an empty table to the readers of earlier snapshots. */
-    void deleteAllRows() throws SQLException {
-        executeUpdate(connection, "DELETE FROM " + name);
+    /** Creates the table or deletes its rows. TRUNCATE would show an empty table to the readers of earlier snapshots. */
+    void prepareSnapshot() throws SQLException {
+        if (checkExisting()) {
+            executeUpdate(connection, "DELETE FROM " + name);
+            return;
+        }
+        executeUpdate(connection, "CREATE TABLE %s (%s)".formatted(name, String.join(", ", listColumnDefinitions())));
+        // Without a replica identity, a publication of all tables would forbid deletes.
+        executeUpdate(connection, "ALTER TABLE %s REPLICA IDENTITY FULL".formatted(name));
+        executeUpdate(connection, "CREATE INDEX ON %s (%s)".formatted(name, HASH_COLUMN));
     }
 
     void writeChanges() throws SQLException {
@@ -106,6 +103,16 @@ final class TargetTable {
         }
         weightsByRow = new HashMap<>();
         bufferedBytes = 0;
+    }
+
+    private List<String> listColumnDefinitions() {
+        List<String> definitions = new ArrayList<>();
+        for (Column column : columns) {
+            DataType type = column.type().kind() == DataType.UNKNOWN.kind() ? DataType.TEXT : column.type();
+            definitions.add(SqlText.quoteIdentifier(column.name()) + " " + type);
+        }
+        definitions.add(SqlText.quoteIdentifier(HASH_COLUMN) + " uuid");
+        return definitions;
     }
 
     private void deleteRetractedRows() throws SQLException {
