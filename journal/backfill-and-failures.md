@@ -1,5 +1,7 @@
 # Plan changes and exploding views
 
+The end of a backfill and the failure of an operator have since become control records; see [control-records.md](control-records.md).
+
 ## Backfill
 
 A new view must be filled from existing state without stalling the others, and both replicas of a shard must switch at the
