@@ -11,6 +11,12 @@ public enum Invariant {
     ACKNOWLEDGED_IS_SAVED,
     /** Each transaction is applied at most once, and a producer's are applied in order without a gap. */
     EXACTLY_ONCE_INPUT,
+    /** The applied transactions of a producer instance are a prefix of those that it committed. */
+    STREAM_PREFIX,
+    /** Every commit of an ended producer has a reply, and no reply contradicts whether its transaction is applied. */
+    TRUTHFUL_REPLY,
+    /** After a restore, exactly the cursors, timestamps and clients of the discarded history are refused. */
+    SINGLE_HISTORY,
     /** A blob that is read has the bytes that were written. */
     BLOB_INTEGRITY,
     /** A strict read is not older than anything that any client had seen when the read started. */

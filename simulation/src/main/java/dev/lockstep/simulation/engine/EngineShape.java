@@ -37,19 +37,29 @@ public record EngineShape(
                 : createRandom(random, random.nextInt(1, 4), random.nextInt(8) == 0 ? 1 : 2);
     }
 
+    /** Returns a cluster of one group whose uncommitted input expires within seconds. */
+    public static EngineShape createWithShortRetention(RandomGenerator random) {
+        return createRandom(random, 1, 2, Duration.ofSeconds(random.nextInt(4, 10)));
+    }
+
     /** Returns a cluster that exchanges in several hops, and from 13 groups on also relays through trees. */
     public static EngineShape createMultiHop(RandomGenerator random) {
         return createRandom(random, random.nextInt(10, 19), random.nextInt(1, 3));
     }
 
     private static EngineShape createRandom(RandomGenerator random, int groupCount, int replicaCount) {
+        return createRandom(random, groupCount, replicaCount, Duration.ofSeconds(15));
+    }
+
+    private static EngineShape createRandom(
+            RandomGenerator random, int groupCount, int replicaCount, Duration retention) {
         int workerCount = groupCount * replicaCount + random.nextInt(replicaCount);
         return new EngineShape(
                 new SimulatedCluster.Settings(
                         random.nextInt(4) == 0 ? 5 : 3,
                         random.nextInt(3, 5),
                         Duration.ofMillis(random.nextInt(30, 150)),
-                        Duration.ofSeconds(15),
+                        retention,
                         random.nextInt(50, 300)),
                 new CoordinatorConfiguration(
                         replicaCount,

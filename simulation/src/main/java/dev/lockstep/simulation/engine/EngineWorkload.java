@@ -1,31 +1,20 @@
 package dev.lockstep.simulation.engine;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.lockstep.gateway.Gateway;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.Scenario;
 import dev.lockstep.simulation.Workload;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
-import dev.lockstep.simulation.cluster.NodeProcess;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
-import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
-import dev.lockstep.worker.WorkerConfiguration;
-import dev.lockstep.worker.WorkerNode;
-import dev.lockstep.worker.client.WorkerClient;
-import dev.lockstep.worker.coordinator.WorkerCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
@@ -35,7 +24,7 @@ public final class EngineWorkload implements Workload {
     private final EngineShape shape;
     private final SimulatedCluster cluster;
     private final BankOracle oracle;
-    private final Map<Address, Gateway> gateways = new HashMap<>();
+    private final EngineCluster engine;
     private final BankReader reader;
     private final List<BankClient> clients;
     private final SchemaChanger schemaChanger;
@@ -49,25 +38,20 @@ public final class EngineWorkload implements Workload {
         this.simulation = simulation;
         this.shape = shape;
         this.oracle = new BankOracle(simulation);
-        this.cluster = new SimulatedCluster(
-                simulation,
-                shape.settings(),
-                decorator,
-                (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
-        cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
-        cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
+        this.engine = new EngineCluster(simulation, decorator, shape);
+        this.cluster = engine.getCluster();
         this.operator = startObserver();
-        this.reader = new BankReader(simulation, oracle, this::pickGateway);
+        this.reader = new BankReader(simulation, oracle, engine::pickGateway);
         this.clients = List.of(
-                new BankProducer(simulation, oracle, this::pickGateway, "first"),
-                new BankProducer(simulation, oracle, this::pickGateway, "second"),
+                new BankProducer(simulation, oracle, engine::pickGateway, "first"),
+                new BankProducer(simulation, oracle, engine::pickGateway, "second"),
                 reader,
                 createSubscriber(0),
                 createSubscriber(0),
                 createSubscriber(300),
                 createSubscriber(300));
         clients.forEach(BankClient::start);
-        this.schemaChanger = new SchemaChanger(simulation, this::pickGateway);
+        this.schemaChanger = new SchemaChanger(simulation, engine::pickGateway);
         schemaChanger.start();
     }
 
@@ -78,8 +62,7 @@ public final class EngineWorkload implements Workload {
 
     /** Returns the newest timestamp that each gateway has published. */
     public LongStream getPublishedTimestamps() {
-        return cluster.getNodes(NodeRole.GATEWAY).stream()
-                .mapToLong(node -> getGateway(node).getPublishedTimestamp());
+        return engine.getPublishedTimestamps();
     }
 
     @Override
@@ -119,25 +102,7 @@ public final class EngineWorkload implements Workload {
     }
 
     private BankSubscriber createSubscriber(long minIntervalMillis) {
-        return new BankSubscriber(simulation, oracle, this::pickGateway, minIntervalMillis);
-    }
-
-    private void startWorker(NodeProcess process) {
-        WorkerConfiguration configuration = WorkerConfiguration.createDefault(
-                        shape.threadCount(), MemoryBudget.createUnlimited())
-                .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());
-        WorkerNode worker =
-                new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
-        process.machine().addTerminationListener(worker::freeState);
-    }
-
-    private void startGateway(NodeProcess process) {
-        Messenger messenger = process.messenger();
-        SequencerClient sequencers = process.createSequencerClient();
-        gateways.put(
-                messenger.getLocalAddress(),
-                new Gateway(
-                        messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
+        return new BankSubscriber(simulation, oracle, engine::pickGateway, minIntervalMillis);
     }
 
     /** Starts the oracle and the operator on a machine outside the cluster. */
@@ -151,15 +116,5 @@ public final class EngineWorkload implements Workload {
         SequencerClient sequencers = new SequencerClient(messenger, seeds);
         oracle.followLog(messenger.getEnvironment(), sequencers);
         return new ClusterOperator(cluster, messenger, sequencers);
-    }
-
-    /** The gateway may be dead, paused or cut off; a client finds that out as it would on a real network. */
-    private Gateway pickGateway() {
-        List<SimulatedNode> nodes = cluster.getNodes(NodeRole.GATEWAY);
-        return getGateway(nodes.get(simulation.getRandom().nextInt(nodes.size())));
-    }
-
-    private Gateway getGateway(SimulatedNode node) {
-        return requireNonNull(gateways.get(node.getAddress()));
     }
 }

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Creates the bank's schema, and then keeps dropping and recreating one view, which has to backfill each time. */
-final class SchemaChanger {
+public final class SchemaChanger {
     private final Simulation simulation;
     private final Supplier<Gateway> gateways;
     private boolean isSuspended;
@@ -34,20 +34,27 @@ final class SchemaChanger {
         Catalog catalog = gateway.getCachedCatalog();
         boolean hasSchema = catalog.findRelation(BankRelation.TOTAL.getSqlName()) != null;
         if (catalog.getVersion() > 0 && !isSuspended) {
-            Catalog next = applyStatements(
+            runStatements(
+                    simulation,
+                    gateway,
                     catalog,
                     hasSchema
                             ? List.of(toggleView(catalog))
                             : Stream.of(BankRelation.values())
                                     .map(BankRelation::getDefinition)
                                     .toList());
-            gateway.changeCatalog(next).whenComplete((_, failure) -> {
-                if (failure != null) {
-                    simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));
-                }
-            });
         }
         simulation.schedule(Duration.ofMillis(hasSchema ? simulation.getRandom().nextInt(8_000) : 300), this::start);
+    }
+
+    /** Commits statements on top of catalog. Only a retryable failure is allowed. */
+    public static void runStatements(Simulation simulation, Gateway gateway, Catalog catalog, List<String> statements) {
+        Catalog next = applyStatements(catalog, statements);
+        gateway.changeCatalog(next).whenComplete((_, failure) -> {
+            if (failure != null) {
+                simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));
+            }
+        });
     }
 
     private static String toggleView(Catalog catalog) {

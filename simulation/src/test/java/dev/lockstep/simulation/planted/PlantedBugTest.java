@@ -8,6 +8,7 @@ import dev.lockstep.sequencer.raft.RemovedRestartGate;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.SeedRunner;
 import dev.lockstep.simulation.Workload;
+import dev.lockstep.simulation.client.ClientWorkload;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.engine.EngineWorkload;
 import dev.lockstep.simulation.inputlog.InputLogWorkload;
@@ -52,6 +53,11 @@ class PlantedBugTest {
     @Test
     void catchesDuplicatedDelta() {
         assertCaught(EngineWorkload::new, NodeRole.GATEWAY, DuplicatedDelta::new, Invariant.FROM_SCRATCH_EQUALITY);
+    }
+
+    @Test
+    void catchesUnchainedEntries() {
+        assertCaught(ClientWorkload::new, NodeRole.SEQUENCER, UnchainedEntries::new, Invariant.STREAM_PREFIX);
     }
 
     private static void assertCaught(

@@ -1,0 +1,81 @@
+package dev.lockstep.simulation.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.cluster.NodeProcess;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.WorkerConfiguration;
+import dev.lockstep.worker.WorkerNode;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.coordinator.WorkerCoordinator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** A simulated cluster of all roles: the real sequencers, log nodes, workers and gateway cores. */
+public final class EngineCluster {
+    private final Simulation simulation;
+    private final EngineShape shape;
+    private final SimulatedCluster cluster;
+    private final Map<Address, Gateway> gateways = new HashMap<>();
+
+    public EngineCluster(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
+        this.simulation = simulation;
+        this.shape = shape;
+        this.cluster = new SimulatedCluster(
+                simulation,
+                shape.settings(),
+                decorator,
+                (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
+        cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
+        cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
+    }
+
+    public SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    /** Returns the newest timestamp that each gateway has published. */
+    public LongStream getPublishedTimestamps() {
+        return cluster.getNodes(NodeRole.GATEWAY).stream()
+                .mapToLong(node -> getGateway(node).getPublishedTimestamp());
+    }
+
+    /** The gateway may be dead, paused or cut off; a client finds that out as it would on a real network. */
+    public Gateway pickGateway() {
+        List<SimulatedNode> nodes = cluster.getNodes(NodeRole.GATEWAY);
+        return getGateway(nodes.get(simulation.getRandom().nextInt(nodes.size())));
+    }
+
+    private void startWorker(NodeProcess process) {
+        WorkerConfiguration configuration = WorkerConfiguration.createDefault(
+                        shape.threadCount(), MemoryBudget.createUnlimited())
+                .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());
+        WorkerNode worker =
+                new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
+        process.machine().addTerminationListener(worker::freeState);
+    }
+
+    private void startGateway(NodeProcess process) {
+        Messenger messenger = process.messenger();
+        SequencerClient sequencers = process.createSequencerClient();
+        gateways.put(
+                messenger.getLocalAddress(),
+                new Gateway(
+                        messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
+    }
+
+    private Gateway getGateway(SimulatedNode node) {
+        return requireNonNull(gateways.get(node.getAddress()));
+    }
+}
