@@ -241,6 +241,7 @@ public final class Shard implements AutoCloseable {
         return new StepOutput(
                 getTimestamp(),
                 getActiveCatalog().getVersion(),
+                getLatestCatalog().getVersion(),
                 plans.getBackfillProgress(),
                 deltas,
                 viewErrors,
@@ -276,11 +277,7 @@ public final class Shard implements AutoCloseable {
     public CheckpointWriter beginCheckpoint(@Nullable CheckpointManifest base) {
         checkBetweenSteps();
         checksums.saveSums();
-        return new CheckpointWriter(
-                store,
-                configuration.getRange(),
-                base,
-                plans.getState(control.getState()).encode());
+        return new CheckpointWriter(store, configuration.getRange(), base, plans.encodeState(control.getState()));
     }
 
     /** Notes that the other replica writes a checkpoint of the last timestamp, so that the next can be incremental. */

@@ -3,8 +3,9 @@ package dev.lockstep.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.StatementHeader;
-import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -109,11 +110,16 @@ public final class TableReplay implements AutoCloseable {
         store.getPool().sweep();
     }
 
-    /** See {@link ShardReader#read}. The table is empty before its creation. */
+    /** See {@link ShardReader#read}. */
     public ReadPage read(ReadRequest request) {
-        return getTables().findTable(tableId) == null
-                ? ReadPage.of(new Batch(request.columns().size()), store.getPool(), ReadPage.END, List.of())
-                : requireNonNull(reader).read(request);
+        if (getTables().findTable(tableId) == null) {
+            throw LockstepException.format(
+                    ErrorCode.UNDEFINED_TABLE,
+                    "the table with id=%d was created after timestamp=%d",
+                    tableId,
+                    request.timestamp());
+        }
+        return requireNonNull(reader).read(request);
     }
 
     @Override

@@ -169,8 +169,26 @@ public final class Gateway implements Backend {
     public CompletableFuture<Void> changeCatalog(Catalog catalog) {
         return EventLoopCalls.callOnEventLoop(
                 environment,
-                () -> catalogs.commitCatalog(new CatalogCommit(catalog, 0), null)
+                () -> catalogs.commitCatalog(new CatalogCommit(catalog), null)
                         .thenCompose(_ -> timeline.awaitCatalogVersion(catalog.getVersion())));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitCatalogVersion(long version) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> timeline.awaitCatalogVersion(version));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isCatalogActive(long version, long timestamp) {
+        return timeline.isKnownActive(version, timestamp)
+                ? CompletableFuture.completedFuture(true)
+                : EventLoopCalls.callOnEventLoop(environment, () -> viewStates.isCatalogActive(version, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<Runnable> pauseInput() {
+        return EventLoopCalls.callOnEventLoop(environment, sequencer::pauseInput)
+                .thenApply(pause -> () -> environment.getScheduler().execute(pause::cancel));
     }
 
     @Override
@@ -232,7 +250,7 @@ public final class Gateway implements Backend {
         CompletableFuture<Long> bootstrap = catalogs.acquireStrictSnapshot()
                 .thenCompose(snapshot -> snapshot.catalog().getVersion() > 0
                         ? CompletableFuture.completedFuture(null)
-                        : catalogs.commitCatalog(new CatalogCommit(createInitialCatalog(initialPassword), 0), null));
+                        : catalogs.commitCatalog(new CatalogCommit(createInitialCatalog(initialPassword)), null));
         environment.whenComplete(bootstrap, _ -> {}, failure -> {
             LOGGER.debug("the catalog is not available yet: {}", failure.getMessage());
             environment.getScheduler().schedule(BOOTSTRAP_RETRY_DELAY, () -> bootstrapCatalog(initialPassword));

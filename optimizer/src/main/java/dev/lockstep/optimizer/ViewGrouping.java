@@ -20,6 +20,9 @@ import java.util.TreeSet;
 final class ViewGrouping {
     static final int MAX_VIEW_COUNT = 512;
 
+    /** The limit once a table's views need several groups, when more sharing matters less than the time of a statement. */
+    private static final int MAX_OVERFLOW_VIEW_COUNT = 128;
+
     private final Catalog catalog;
     private final Set<Integer> changedGroupIds = new TreeSet<>();
     private ViewGroups groups;
@@ -66,8 +69,10 @@ final class ViewGrouping {
         Set<Integer> mergedIds = new TreeSet<>();
         // A view has a higher id than what it reads, so the groups of the nearest views come first.
         for (int dependencyId : dependencyIds.reversed()) {
-            for (ViewGroup group : groups.findGroups(dependencyId)) {
-                if (viewIds.size() + group.viewIds().size() <= MAX_VIEW_COUNT && mergedIds.add(group.id())) {
+            List<ViewGroup> candidates = groups.findGroups(dependencyId);
+            int maxViewCount = candidates.size() > 1 ? MAX_OVERFLOW_VIEW_COUNT : MAX_VIEW_COUNT;
+            for (ViewGroup group : candidates) {
+                if (viewIds.size() + group.viewIds().size() <= maxViewCount && mergedIds.add(group.id())) {
                     viewIds.addAll(group.viewIds());
                     tableIds.addAll(group.tableIds());
                     groupId = Math.min(groupId, group.id());

@@ -24,6 +24,15 @@ public interface Backend {
      */
     CompletableFuture<Void> changeCatalog(Catalog catalog);
 
+    /** Completes once a committed catalog version is active, however long its backfill takes. */
+    CompletableFuture<Void> awaitCatalogVersion(long version);
+
+    /** Returns whether a catalog version, or a later one, is active at a snapshot's timestamp. */
+    CompletableFuture<Boolean> isCatalogActive(long version, long timestamp);
+
+    /** Briefly holds back all other transactions' writes, and returns the action that resumes them. */
+    CompletableFuture<Runnable> pauseInput();
+
     /** Chooses the timestamp of a read. */
     CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
 

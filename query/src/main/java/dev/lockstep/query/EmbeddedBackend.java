@@ -92,18 +92,23 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> changeCatalog(Catalog catalog) {
-        return callLocked(() -> {
-                    if (catalog.getVersion() != getCachedCatalog().getVersion() + 1) {
-                        throw LockstepException.format(
-                                ErrorCode.CATALOG_CONFLICT, "catalog version=%d is not the next", catalog.getVersion());
-                    }
-                    runStep(1, List.of(), catalog);
-                    while (engine.isBackfilling()) {
-                        advanceTime(1);
-                    }
-                    return timestamp;
-                })
+        return callLocked(() -> commitCatalog(new CatalogCommit(catalog), List.of()))
                 .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitCatalogVersion(long version) {
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isCatalogActive(long version, long snapshotTimestamp) {
+        return completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<Runnable> pauseInput() {
+        return completedFuture(() -> {});
     }
 
     @Override
@@ -134,11 +139,26 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
             }
 
             @Override
+            public void setUser(String userName, long loginVersion) {
+                // Only a cluster checks the grants again at the commit.
+            }
+
+            @Override
+            public void setCatalog(Catalog pendingCatalog) {
+                // The chunks are validated at the commit.
+            }
+
+            @Override
+            public CompletableFuture<PreparedWrites> prepare(ChangeSegment lastChunk) {
+                chunks.add(lastChunk);
+                return completedFuture(commit -> callLocked(() -> commitCatalog(commit, chunks)));
+            }
+
+            @Override
             public CompletableFuture<Long> commit(ChangeSegment lastChunk) {
                 chunks.add(lastChunk);
                 return callLocked(() -> {
-                    chunks.forEach(chunk -> validator.validate(
-                            chunk, id -> getCachedCatalog().getTable(id).definition()));
+                    validateChunks(chunks, getCachedCatalog());
                     runStep(1, chunks, null);
                     return timestamp;
                 });
@@ -170,6 +190,25 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     @Override
     public synchronized void close() {
         engine.close();
+    }
+
+    private long commitCatalog(CatalogCommit commit, List<ChangeSegment> chunks) {
+        if (commit.catalog().getVersion() != getCachedCatalog().getVersion() + 1
+                || (commit.readTimestamp() != 0 && commit.readTimestamp() != timestamp)) {
+            throw commit.createConflictError();
+        }
+        validateChunks(chunks, commit.catalog());
+        runStep(1, chunks, commit.catalog());
+        long commitTimestamp = timestamp;
+        while (engine.isBackfilling()) {
+            advanceTime(1);
+        }
+        return commitTimestamp;
+    }
+
+    private void validateChunks(List<ChangeSegment> chunks, Catalog catalog) {
+        chunks.forEach(
+                chunk -> validator.validate(chunk, id -> catalog.getTable(id).definition()));
     }
 
     private List<ReadPage> readAllPages(ReadRequest request) {

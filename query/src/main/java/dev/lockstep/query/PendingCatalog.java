@@ -2,23 +2,39 @@ package dev.lockstep.query;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The DDL of an open transaction, which commits as one catalog version. */
 final class PendingCatalog {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
+    /** A check that outlasts the pause of all input this often is too slow to succeed. */
+    private static final int MAX_EXPIRED_PAUSE_COUNT = 3;
+
+    private final Backend backend;
+    private final Waiter waiter;
+
     private final List<Function<Catalog, ChangeCatalog>> statements = new ArrayList<>();
     private Catalog base;
     private Catalog catalog;
 
-    PendingCatalog(Catalog base) {
-        this.base = base;
+    PendingCatalog(Backend backend, Waiter waiter) {
+        this.backend = backend;
+        this.waiter = waiter;
+        base = waiter.await(backend.fetchCatalog());
         catalog = base;
     }
 
@@ -34,27 +50,99 @@ final class PendingCatalog {
         return change;
     }
 
-    /**
-     * Plans the dataflow and commits the catalog. After a concurrent change the statements are bound again if
-     * {@code canRebind}, which may give new relations other ids.
-     */
-    void commit(Backend backend, Waiter waiter, boolean canRebind) {
-        for (int attempt = 1; catalog.getVersion() != base.getVersion(); attempt++) {
+    boolean hasChanges() {
+        return catalog.getVersion() != base.getVersion();
+    }
+
+    /** Commits DDL without writes, and waits until it is active. */
+    void commit() {
+        Catalog committed = commitWithRetries(next -> {
+            waiter.awaitCommit(backend.changeCatalog(next));
+            return next;
+        });
+        if (statements.size() == 1) {
+            ViewRebuilds.checkBuiltView(backend, waiter, base, committed);
+        }
+    }
+
+    /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. */
+    long commitWithWrites(PendingWrites writes, SessionBinder binder) {
+        List<TableDefinition> tables = writes.getWrittenTableIds().stream()
+                .map(id -> catalog.getTable(id).definition())
+                .toList();
+        long timestamp = writes.commitWithCatalog(
+                catalog,
+                prepared -> commitWithRetries(next -> {
+                    tables.forEach(table -> checkWritable(table, next, binder.getUser(base)));
+                    boolean readsExpiringRows = tables.stream()
+                            .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored
+                                    && stored.retention() != null);
+                    return commitCheckedWrites(writes, prepared, next, readsExpiringRows);
+                }));
+        waiter.awaitCommit(backend.awaitCatalogVersion(base.getVersion() + 1));
+        return timestamp;
+    }
+
+    /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */
+    private <T> T commitWithRetries(Function<Catalog, T> committer) {
+        int expiredPauseCount = 0;
+        for (int attempt = 1; ; attempt++) {
             Catalog next = Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
+            waiter.checkCanceled();
             try {
-                waiter.awaitCommit(backend.changeCatalog(next));
-                if (canRebind && statements.size() == 1) {
-                    ViewRebuilds.checkBuiltView(backend, waiter, base, next);
-                }
-                return;
+                return committer.apply(next);
             } catch (LockstepException failure) {
-                if (failure.getCode() != ErrorCode.CATALOG_CONFLICT || !canRebind || attempt == MAX_ATTEMPT_COUNT) {
+                if (failure.getCode() != ErrorCode.CATALOG_CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+                catalog = waiter.await(backend.fetchCatalog());
+                if (catalog.getVersion() == base.getVersion() && ++expiredPauseCount == MAX_EXPIRED_PAUSE_COUNT) {
                     throw failure;
                 }
             }
-            catalog = waiter.await(backend.fetchCatalog());
             base = catalog;
             statements.forEach(this::bind);
+        }
+    }
+
+    /** Binding again gives a new table another id if a concurrent transaction has taken its own. */
+    private void checkWritable(TableDefinition table, Catalog next, CatalogUser user) {
+        if (!(next.findRelation(table.id()) instanceof CatalogTable current
+                && current.definition().equals(table))) {
+            throw WriteFailure.forConflict("a concurrent transaction has changed the catalog under table \"%s\""
+                            .formatted(table.name()))
+                    .toException();
+        }
+        if (base.findRelation(table.id()) != null) {
+            base.checkGrant(
+                    user,
+                    new Grant(
+                            Privilege.WRITE, base.getWritableTable(table.name()).id()));
+        }
+    }
+
+    /**
+     * The workers must not abort writes whose DDL is committed. So their outcomes are checked here, and they commit only if
+     * nothing else was written since.
+     */
+    private long commitCheckedWrites(
+            PendingWrites writes, TransactionWriter.PreparedWrites prepared, Catalog next, boolean readsExpiringRows) {
+        if (!writes.hasPreconditions(base)) {
+            writes.checkPreconditions(new Snapshot(0, base));
+            return waiter.awaitCommit(prepared.commit(new CatalogCommit(next)));
+        }
+        CompletableFuture<Runnable> pause = backend.pauseInput();
+        try {
+            waiter.await(pause);
+            Snapshot snapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+            CatalogCommit commit = new CatalogCommit(next, snapshot.timestamp(), readsExpiringRows);
+            if (snapshot.catalog().getVersion() != base.getVersion()) {
+                throw commit.createConflictError();
+            }
+            writes.checkPreconditions(snapshot);
+            return waiter.awaitCommit(prepared.commit(commit));
+        } finally {
+            pause.thenAccept(Runnable::run);
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.BoundStatement;
@@ -13,6 +13,7 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,20 @@ final class SessionBinder {
     private final String userName;
     private final SessionSettings settings;
     private long lastCatalogVersion;
+    private Runnable lastAccessCheck = () -> {};
+
+    /** The version of the first catalog in which the user was found, which tells it from a later user of the same name. */
+    private long loginVersion = Long.MAX_VALUE;
 
     SessionBinder(Backend backend, Waiter waiter, String userName, SessionSettings settings) {
         this.settings = settings;
         this.backend = backend;
         this.waiter = waiter;
         this.userName = userName;
+        Catalog catalog = backend.getCachedCatalog();
+        if (catalog.findUser(userName) != null) {
+            loginVersion = catalog.getVersion();
+        }
     }
 
     /** Returns whether the statement is COMMIT or ROLLBACK. */
@@ -46,6 +55,30 @@ final class SessionBinder {
         return lastCatalogVersion;
     }
 
+    /** Returns a check that the user may still run the last statement. */
+    Runnable getLastAccessCheck() {
+        return lastAccessCheck;
+    }
+
+    /** Returns the session's user, or throws PERMISSION_DENIED if it has been dropped. */
+    CatalogUser getUser(Catalog catalog) {
+        CatalogUser user = catalog.getUser(userName, loginVersion);
+        loginVersion = Math.min(loginVersion, catalog.getVersion());
+        return user;
+    }
+
+    void authorizeWriter(TransactionWriter writer) {
+        writer.setUser(userName, loginVersion);
+    }
+
+    /** Binds a query against the catalog of its timestamp. The newest grants apply to the relations that still exist. */
+    Statement bindAtSnapshot(Snapshot snapshot, ParsedStatement parsed, List<Literal> values) {
+        BoundStatement bound = Binder.bind(snapshot.catalog(), parsed, values, settings.getTimeZone());
+        recordBinding(bound, snapshot.catalog());
+        lastAccessCheck.run();
+        return bound.statement();
+    }
+
     StatementDescription describe(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
         return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
     }
@@ -55,13 +88,10 @@ final class SessionBinder {
     }
 
     Statement bindAgainst(Catalog catalog, ParsedStatement parsed, List<Literal> values) {
-        CatalogUser user = catalog.findUser(userName);
-        if (user == null) {
-            throw LockstepException.format(ErrorCode.PERMISSION_DENIED, "user \"%s\" does not exist", userName);
-        }
+        CatalogUser user = getUser(catalog);
         BoundStatement bound = Binder.bind(catalog, parsed, values, settings.getTimeZone());
         bound.checkAccess(catalog, user);
-        lastCatalogVersion = catalog.getVersion();
+        recordBinding(bound, catalog);
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
             if (change.commandTag().equals(StatementSyntax.RefreshView.COMMAND_TAG)) {
                 return ViewRebuilds.resolveRefresh(backend, catalog, user, change);
@@ -72,6 +102,21 @@ final class SessionBinder {
                     change.notices());
         }
         return bound.statement();
+    }
+
+    private void recordBinding(BoundStatement bound, Catalog catalog) {
+        Set<Grant> grants = bound.requiredGrants();
+        lastCatalogVersion = catalog.getVersion();
+        lastAccessCheck = () -> {
+            Catalog newest = backend.getCachedCatalog();
+            getUser(newest);
+            for (Grant grant : grants) {
+                boolean isDropped =
+                        grant.relationId() != Grant.ALL_RELATIONS && newest.findRelation(grant.relationId()) == null;
+                Catalog authority = isDropped ? catalog : newest;
+                authority.checkGrant(getUser(authority), grant);
+            }
+        };
     }
 
     private <T> T resolve(@Nullable Catalog pendingCatalog, Function<Catalog, T> resolver) {

@@ -7,6 +7,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -54,7 +55,7 @@ final class SessionTransaction {
     ChangeCatalog applyCatalogChange(Function<Catalog, ChangeCatalog> statement) {
         checkWritable();
         if (pendingCatalog == null) {
-            pendingCatalog = new PendingCatalog(waiter.await(backend.fetchCatalog()));
+            pendingCatalog = new PendingCatalog(backend, waiter);
             writes.holdChunks();
         }
         ChangeCatalog change = pendingCatalog.apply(statement);
@@ -84,6 +85,22 @@ final class SessionTransaction {
         return snapshot;
     }
 
+    /** Like {@link #acquireSnapshot(ReadOptions)}, with the AS OF of {@code query} if it has one. */
+    Snapshot acquireSnapshot(Statement.Select query, ReadOptions options) {
+        return acquireSnapshot(
+                query.asOfTimestamp() == null ? options : new ReadOptions(query.asOfTimestamp(), null, 0));
+    }
+
+    @Nullable
+    Snapshot findSnapshot() {
+        return snapshot;
+    }
+
+    /** Lets the next read choose another snapshot. Nothing may have been read from this one. */
+    void releaseSnapshot() {
+        snapshot = null;
+    }
+
     /** Refuses a query whose PostgreSQL answer would depend on this transaction's uncommitted changes. */
     void checkReadable(LogicalPlan plan, Catalog committedCatalog) {
         if (pendingCatalog != null || !writes.getWrittenTableIds().isEmpty()) {
@@ -91,17 +108,20 @@ final class SessionTransaction {
         }
     }
 
-    /** Commits the DDL and then the writes. Returns the writes' timestamp, if there are any. */
-    OptionalLong commit() {
+    /** Commits the DDL and the writes atomically. Returns the writes' timestamp, if there are any. */
+    OptionalLong commit(SessionBinder binder) {
         boolean hasWrites = !writes.getWrittenTableIds().isEmpty();
         if (hasWrites && snapshot != null && settings.requiresConflictDetection()) {
             throw new LockstepException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because the commit does not check what its queries have read");
         }
-        if (pendingCatalog != null) {
+        if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
-            pendingCatalog.commit(backend, waiter, !hasWrites);
+            if (hasWrites) {
+                return OptionalLong.of(pendingCatalog.commitWithWrites(writes, binder));
+            }
+            pendingCatalog.commit();
         }
         return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
     }

@@ -2,13 +2,11 @@ package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.Literal;
-import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.StatementResult.Command;
 import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.StatementResult.Write;
@@ -64,7 +62,7 @@ public final class SqlSession {
         this.backend = backend;
         this.userName = userName;
         this.binder = new SessionBinder(backend, waiter, userName, settings);
-        this.writes = new PendingWrites(backend, waiter);
+        this.writes = new PendingWrites(backend, waiter, binder::authorizeWriter);
     }
 
     public TransactionStatus getTransactionStatus() {
@@ -120,10 +118,10 @@ public final class SqlSession {
 
     public StatementResult execute(PreparedStatement prepared, List<Literal> values) {
         StatementResult result = execute(prepared.parsed(), values);
-        if (result instanceof Rows rows && !hasSameKinds(rows.columns(), prepared.columns())) {
+        if (result instanceof Rows rows && !prepared.describesColumns(rows.columns())) {
             rows.cursor().close();
             abort();
-            throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, PreparedStatement.CHANGED_RESULT_MESSAGE);
         }
         return result;
     }
@@ -142,7 +140,9 @@ public final class SqlSession {
         Snapshot snapshot = null;
         for (String query : queries) {
             snapshot = runStatement(() -> {
-                Select select = bindSelect(query, options);
+                Select select = openTransaction().findSnapshot() == null
+                        ? bindFirstSelect(queries, options)
+                        : bindSelect(query, options, false);
                 Snapshot acquired = acquireSnapshot(select, options);
                 readResult(runSelect(select, options), handler);
                 return acquired;
@@ -267,18 +267,20 @@ public final class SqlSession {
             return endFailedBlock(parsed);
         }
         SessionTransaction current = openTransaction();
-        Statement statement = binder.bind(current.findPendingCatalog(), parsed, values);
+        SnapshotBinder snapshotBinder = new SnapshotBinder(backend, waiter, binder, current, parsed, values);
+        Statement statement = snapshotBinder.bindStatement();
         if (!(statement instanceof Statement.Insert
                 || statement instanceof Statement.Update
                 || statement instanceof Statement.Delete
                 || statement instanceof Statement.Commit)) {
             writes.resolveStatements();
         }
+        if (SnapshotBinder.findQuery(statement) != null) {
+            statement = snapshotBinder.rebindQuery(
+                    statement, settings.getReadOptions(seenTimestamp), current.findSnapshot() == null);
+        }
         return switch (statement) {
-            case Select select -> {
-                ReadOptions options = settings.getReadOptions(seenTimestamp);
-                yield runSelect(rebindAtSnapshot(select, parsed, values, options), options);
-            }
+            case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
             case Statement.Insert insert -> new Write(createTranslator().addInsert(insert));
             case Statement.Update update -> new Write(createTranslator().addUpdate(update));
             case Statement.Delete delete -> new Write(createTranslator().addDelete(delete));
@@ -314,23 +316,32 @@ public final class SqlSession {
         return rollBack();
     }
 
-    private Select bindSelect(String query, ReadOptions options) {
+    private Select bindSelect(String query, ReadOptions options, boolean mayReplaceSnapshot) {
         List<ParsedStatement> statements = SqlParser.parse(query);
-        if (statements.size() != 1 || !(binder.bind(null, statements.getFirst(), List.of()) instanceof Select select)) {
-            throw LockstepException.format(ErrorCode.INVALID_REQUEST, "query \"%s\" must be one SELECT", query);
+        if (statements.size() == 1) {
+            SnapshotBinder snapshotBinder =
+                    new SnapshotBinder(backend, waiter, binder, openTransaction(), statements.getFirst(), List.of());
+            if (snapshotBinder.bindStatement() instanceof Select select) {
+                return (Select) snapshotBinder.rebindQuery(select, options, mayReplaceSnapshot);
+            }
         }
-        return rebindAtSnapshot(select, statements.getFirst(), List.of(), options);
+        throw LockstepException.format(ErrorCode.INVALID_REQUEST, "query \"%s\" must be one SELECT", query);
     }
 
-    /** Binds the query again if the snapshot reveals DDL that the cached catalog lacked. */
-    private Select rebindAtSnapshot(Select select, ParsedStatement parsed, List<Literal> values, ReadOptions options) {
-        if (!QueryRunner.needsSnapshot(select) || openTransaction().findPendingCatalog() != null) {
-            return select;
+    /** Binds the first query at a snapshot at which the views of all queries are active. */
+    private Select bindFirstSelect(List<String> queries, ReadOptions options) {
+        while (true) {
+            Select select = bindSelect(queries.getFirst(), options, true);
+            Snapshot snapshot = acquireSnapshot(select, options);
+            if (queries.size() > 1
+                    && !snapshot.isAsOf()
+                    && !waiter.await(backend.isCatalogActive(snapshot.catalog().getVersion(), snapshot.timestamp()))) {
+                queries.reversed().forEach(query -> bindSelect(query, options, true));
+            }
+            if (snapshot.equals(openTransaction().findSnapshot())) {
+                return select;
+            }
         }
-        Catalog catalog = acquireSnapshot(select, options).catalog();
-        return catalog.getVersion() > binder.getLastCatalogVersion()
-                ? (Select) binder.bindAgainst(catalog, parsed, values)
-                : select;
     }
 
     private Rows runSelect(Select select, ReadOptions options) {
@@ -338,13 +349,15 @@ public final class SqlSession {
                 ? acquireSnapshot(select, options)
                 : new Snapshot(0, backend.getCachedCatalog());
         openTransaction().checkReadable(select.plan(), snapshot.catalog());
-        return new Rows("SELECT", select.columns(), new QueryRunner(backend, waiter, snapshot).run(select));
+        return new Rows(
+                "SELECT",
+                select.columns(),
+                new AuthorizedCursor(
+                        new QueryRunner(backend, waiter, snapshot).run(select), binder.getLastAccessCheck()));
     }
 
     private Snapshot acquireSnapshot(Select select, ReadOptions options) {
-        Long asOfTimestamp = select.asOfTimestamp();
-        Snapshot snapshot = openTransaction()
-                .acquireSnapshot(asOfTimestamp == null ? options : new ReadOptions(asOfTimestamp, null, 0));
+        Snapshot snapshot = openTransaction().acquireSnapshot(select, options);
         lastReadTimestamp = snapshot.timestamp();
         observeTimestamp(lastReadTimestamp);
         return snapshot;
@@ -382,7 +395,7 @@ public final class SqlSession {
 
     private Command commit() {
         try {
-            openTransaction().commit().ifPresent(timestamp -> lastCommitTimestamp = timestamp);
+            openTransaction().commit(binder).ifPresent(timestamp -> lastCommitTimestamp = timestamp);
         } finally {
             // To the client, a block ends at its failed statement and never reaches the COMMIT.
             status = writes.hasFailedStatement() ? status : TransactionStatus.IDLE;
@@ -402,13 +415,5 @@ public final class SqlSession {
         transaction = null;
         writes.clear();
         settings.endTransaction(isCommitted);
-    }
-
-    private static boolean hasSameKinds(List<Column> actual, List<Column> described) {
-        return described.isEmpty() || getKinds(actual).equals(getKinds(described));
-    }
-
-    private static List<?> getKinds(List<Column> columns) {
-        return columns.stream().map(column -> column.type().kind()).toList();
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.plan.catalog.Catalog;
 import java.util.concurrent.CompletableFuture;
 
 /** Uploads one transaction in chunks. Nothing is applied before the commit, so the caller may abandon it. */
@@ -10,4 +11,19 @@ public interface TransactionWriter {
 
     /** Adds the last changes and completes with the commit timestamp once the transaction is saved. */
     CompletableFuture<Long> commit(ChangeSegment lastChunk);
+
+    /** Makes {@link #commit} fail unless the user who had this name at loginVersion may still write the tables. */
+    void setUser(String userName, long loginVersion);
+
+    /** Validates the later chunks against a catalog that has the transaction's own DDL. */
+    void setCatalog(Catalog pendingCatalog);
+
+    /** Adds the last changes and completes once all are uploaded, so that they can commit together with DDL. */
+    CompletableFuture<PreparedWrites> prepare(ChangeSegment lastChunk);
+
+    /** Uploaded changes, whose tables and grants the caller checks. */
+    interface PreparedWrites {
+        /** Saves the catalog and the changes at one timestamp and returns it. It may be repeated after CATALOG_CONFLICT. */
+        CompletableFuture<Long> commit(CatalogCommit catalogCommit);
+    }
 }

@@ -82,11 +82,11 @@ public final class ViewRebuilds {
     /** Returns false if the view remains, as when another session has built on it; its creation then stands. */
     private static boolean dropView(Backend backend, Waiter waiter, CatalogView view) {
         try {
-            PendingCatalog drop = new PendingCatalog(waiter.await(backend.fetchCatalog()));
+            PendingCatalog drop = new PendingCatalog(backend, waiter);
             drop.apply(catalog -> catalog.findRelation(view.id()) == null
                     ? new ChangeCatalog("DROP", null, List.of())
                     : bindChange(catalog, "DROP MATERIALIZED VIEW " + quoteName(view.name())));
-            drop.commit(backend, waiter, true);
+            drop.commit();
             return true;
         } catch (LockstepException failure) {
             if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {

@@ -181,7 +181,7 @@ public final class SequencerClient {
     /** Commits a {@link CatalogChange} that has no writes. */
     public CompletableFuture<OptionalLong> compareAndSetCatalog(
             long expectedVersion, byte[] difference, boolean invalidatesInput) {
-        return compareAndSetCatalog(expectedVersion, difference, invalidatesInput, null, 0);
+        return compareAndSetCatalog(expectedVersion, difference, invalidatesInput, null, 0, false);
     }
 
     /** Commits a {@link CatalogChange}. Returns the timestamp at which it takes effect, or nothing if it is refused. */
@@ -190,14 +190,16 @@ public final class SequencerClient {
             byte[] difference,
             boolean invalidatesInput,
             @Nullable InputEntry writes,
-            long readTimestamp) {
+            long readTimestamp,
+            boolean readsExpiringRows) {
         CatalogChange change = new CatalogChange(
                 environment.getRandom().nextLong(),
                 expectedVersion,
                 difference,
                 invalidatesInput,
                 writes,
-                readTimestamp);
+                readTimestamp,
+                readsExpiringRows);
         return channel.call(SequencerProtocol.CHANGE_CATALOG, () -> change, Policy.WRITE)
                 .thenApply(response ->
                         response.timestamp() == null ? OptionalLong.empty() : OptionalLong.of(response.timestamp()));

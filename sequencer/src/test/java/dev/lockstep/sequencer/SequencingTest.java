@@ -108,7 +108,8 @@ class SequencingTest {
         long readTimestamp = cluster.waitFor(client.getStrictTimestamp()).timestamp();
         cluster.submitEntry(cluster.createEntry(null, 0, 2, 0));
 
-        assertThat(cluster.waitFor(client.compareAndSetCatalog(0, createDifference(1), false, writes, readTimestamp)))
+        assertThat(cluster.waitFor(
+                        client.compareAndSetCatalog(0, createDifference(1), false, writes, readTimestamp, false)))
                 .isEmpty();
 
         Cancellable pause = cluster.waitFor(client.pauseInput());
@@ -116,7 +117,7 @@ class SequencingTest {
         long pausedTimestamp = cluster.waitFor(client.getStrictTimestamp()).timestamp();
         cluster.simulation.runFor(Duration.ofMillis(200));
         long timestamp = cluster.waitFor(
-                        client.compareAndSetCatalog(0, createDifference(1), false, writes, pausedTimestamp))
+                        client.compareAndSetCatalog(0, createDifference(1), false, writes, pausedTimestamp, false))
                 .orElseThrow();
         pause.cancel();
         cluster.waitFor(paused);

@@ -35,9 +35,9 @@ final class BlockBuffer {
     private long handleBytes;
 
     /** The working memory that the buffers of one checkpoint share. */
-    record Encoder(ValuePool pool, BlockHeap heap, ColumnCodec codec, ByteWriter writer) {
+    record Encoder(ValuePool pool, BlockHeap heap, ColumnCodec codec, ByteWriter writer, TableCapture.Buffers buffers) {
         Encoder(ValuePool pool, BlockHeap heap) {
-            this(pool, heap, new ColumnCodec(), new ByteWriter());
+            this(pool, heap, new ColumnCodec(), new ByteWriter(), new TableCapture.Buffers());
         }
     }
 

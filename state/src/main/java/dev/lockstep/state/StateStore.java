@@ -54,6 +54,7 @@ public final class StateStore implements AutoCloseable {
     private final List<Pin> pins = new ArrayList<>();
     private long timestamp;
     private long horizon;
+    private long dropHorizon;
     private long markTimestamp = NO_MARK;
 
     /** The last mark whose checkpoint is known to be complete. */
@@ -73,7 +74,7 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
-    /** Frees a dropped table or log, once the horizon has passed {@code timestamp}, by slices until one returns true. */
+    /** Frees a dropped table or log, once {@link #getDropHorizon} has passed {@code timestamp}, by slices until one returns true. */
     private record DeferredFree(long timestamp, BooleanSupplier slice) {}
 
     /** Creates an empty store with a pool under the budget. Its memory is freed by {@link #close}, or else when it becomes unreachable. */
@@ -119,6 +120,16 @@ public final class StateStore implements AutoCloseable {
         return horizon;
     }
 
+    /** Returns the timestamp before which a dropped table is no longer readable. It is at least the horizon. */
+    public long getDropHorizon() {
+        return Math.max(horizon, dropHorizon);
+    }
+
+    /** Lets later steps free the tables that were dropped before {@code newDropHorizon}. */
+    public void advanceDropHorizon(long newDropHorizon) {
+        dropHorizon = Math.max(dropHorizon, newDropHorizon);
+    }
+
     /** Starts the writes of a timestamp, and frees the history that has become too old. */
     public void beginStep(long newTimestamp) {
         checkArgument(newTimestamp >= timestamp, "timestamp=%s is below the last one, %s", newTimestamp, timestamp);
@@ -132,7 +143,7 @@ public final class StateStore implements AutoCloseable {
         versionedTables.forEach(this::beginUndoStep);
         logs.values().forEach(log -> log.beginStep(timestamp, horizon));
         deferredFrees.removeIf(
-                free -> free.timestamp() < horizon && free.slice().getAsBoolean());
+                free -> free.timestamp() < getDropHorizon() && free.slice().getAsBoolean());
     }
 
     /** Returns whether the memory budget has room for {@code sizeBytes} more. */
@@ -221,7 +232,11 @@ public final class StateStore implements AutoCloseable {
     public void dropLog(String name) {
         ChunkLog log = logs.remove(name);
         if (log != null) {
+            long dropTimestamp = timestamp;
             deferredFrees.add(new DeferredFree(timestamp, () -> {
+                if (dropTimestamp >= horizon) {
+                    return false;
+                }
                 log.free();
                 return true;
             }));

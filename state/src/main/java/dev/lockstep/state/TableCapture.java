@@ -22,11 +22,18 @@ final class TableCapture implements RowCapture {
     private final BlockBuffer keyBuffer;
     private final BlockBuffer rowBuffer;
     private final BlockBuffer patchBuffer;
-    private final int[] rows = new int[KeyIndex.BLOCK_SIZE];
-    private final long[] rowAddresses = new long[KeyIndex.BLOCK_SIZE];
-    private final long[] patchAddresses = new long[KeyIndex.BLOCK_SIZE];
+    private final int[] rows;
+    private final long[] rowAddresses;
+    private final long[] patchAddresses;
     private int removedKeyOffset;
     private int nextRow;
+
+    /** Scratch arrays, which the captures of one checkpoint share. */
+    static final class Buffers {
+        private final int[] rows = new int[KeyIndex.BLOCK_SIZE];
+        private final long[] rowAddresses = new long[KeyIndex.BLOCK_SIZE];
+        private final long[] patchAddresses = new long[KeyIndex.BLOCK_SIZE];
+    }
 
     /** @param changes null for a full capture; they must not change until the capture is closed */
     TableCapture(
@@ -37,6 +44,9 @@ final class TableCapture implements RowCapture {
             boolean allowsPatches) {
         TableLayout layout = table.getLayout();
         this.table = table;
+        this.rows = encoder.buffers().rows;
+        this.rowAddresses = encoder.buffers().rowAddresses;
+        this.patchAddresses = encoder.buffers().patchAddresses;
         this.summary = table.getSummary();
         this.isFull = changes == null;
         this.pendingRows = pendingRows;

@@ -19,10 +19,12 @@ import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -43,19 +45,31 @@ import org.jspecify.annotations.Nullable;
  * not exist, until a catalog gives such a view a new creation version.
  */
 public final class PlanManager {
+    /** Bounds the memory of dropped operators under frequent DDL. Reads that need older ones use the feed history. */
+    private static final int MAX_RETIRED_WEIGHT = 4096;
+
+    /** For this long a dropped operator is kept in any case, for the reads that were under way. */
+    private static final long MIN_RETIRED_MILLIS = 2000;
+
     private final ShardContext shard;
     private final BaseTables tables;
     private final ShardReader reader;
     private final OperatorFactory factory;
     private final Deque<Retired> retired = new ArrayDeque<>();
+    private final CatalogArchive archive = new CatalogArchive();
     private Catalog activeCatalog = Catalog.EMPTY;
     private final Graph active = new Graph(PhysicalPlan.EMPTY, new TreeMap<>(), Set.of(), false);
     private final Map<Integer, FailureCause> failedViews = new TreeMap<>();
     private @Nullable Pending pending;
     private long backfillTimestamp;
+    private long retiredWeight;
 
     /** A dropped operator, whose expressions may still serve reads of earlier timestamps. */
-    private record Retired(long timestamp, OperatorContext context) {}
+    private record Retired(long timestamp, OperatorContext context) {
+        int getWeight() {
+            return 1 + ViewErrors.listViewIds(context.getNode()).size();
+        }
+    }
 
     private record Pending(Catalog catalog, Set<Integer> rebuiltViewIds, PlanChange change, Backfill backfill) {}
 
@@ -206,19 +220,29 @@ public final class PlanManager {
         }
     }
 
-    /** Releases the constants of the dropped operators that no read can reach anymore. */
+    /** Frees the dropped operators that no read can reach anymore, and the oldest ones if there are too many. */
     public void releaseRetiredOperators() {
-        while (!retired.isEmpty()
-                && retired.getFirst().timestamp() < shard.store().getHorizon()) {
-            retired.removeFirst().context().releaseConstants();
+        StateStore store = shard.store();
+        for (Retired oldest; (oldest = retired.peekFirst()) != null; retired.removeFirst()) {
+            if (retiredWeight > MAX_RETIRED_WEIGHT && oldest.timestamp() < store.getTimestamp() - MIN_RETIRED_MILLIS) {
+                store.advanceDropHorizon(oldest.timestamp() + 1);
+            }
+            if (oldest.timestamp() >= store.getDropHorizon()) {
+                break;
+            }
+            retiredWeight -= oldest.getWeight();
+            oldest.context().releaseConstants();
         }
+        reader.releaseReplacedSources();
     }
 
-    public PlanState getState(ControlState control) {
-        return pending == null
+    /** Returns the encoded {@link PlanState}. */
+    public byte[] encodeState(ControlState control) {
+        PlanState state = pending == null
                 ? new PlanState(activeCatalog, null, List.of(), control)
                 : new PlanState(
                         activeCatalog, pending.catalog(), pending.backfill().getCursors(), control);
+        return state.encode(archive);
     }
 
     /** Rebuilds the operators over restored tables. Cursors belong to one shard count, so rescaling restarts a backfill. */
@@ -342,5 +366,6 @@ public final class PlanManager {
         operator.getContext().dropState();
         shard.errors().removeOwner(operator.getContext().getOwner());
         retired.add(new Retired(shard.store().getTimestamp(), operator.getContext()));
+        retiredWeight += retired.getLast().getWeight();
     }
 }

@@ -6,6 +6,7 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.dataflow.control.ControlState;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,14 @@ public record PlanState(
 
     private static final int FORMAT_VERSION = 2;
 
-    public byte[] encode() {
+    /** Encodes the state; {@code archive} has encoded the active catalogs of the shard's earlier checkpoints. */
+    byte[] encode(CatalogArchive archive) {
         return new ByteWriter()
                 .writeVarint(FORMAT_VERSION)
-                .writeBytes(CatalogCodec.encode(activeCatalog))
-                .writeNullable(pendingCatalog, (catalog, writer) -> writer.writeBytes(CatalogCodec.encode(catalog)))
+                .writeList(archive.encodeCatalog(activeCatalog), (bytes, writer) -> writer.writeBytes(bytes))
+                .writeNullable(
+                        pendingCatalog,
+                        (catalog, writer) -> writer.writeBytes(CatalogCodec.encodeDifference(activeCatalog, catalog)))
                 .writeList(cursors, (cursor, writer) -> writer.writeLong(cursor))
                 .writeNullable(control, ControlState::writeTo)
                 .toByteArray();
@@ -33,16 +37,14 @@ public record PlanState(
     public static PlanState decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         int formatVersion = reader.readVersion("plan state", 1, FORMAT_VERSION);
+        Catalog active = CatalogArchive.decodeCatalog(
+                formatVersion == 1 ? List.of(reader.readBytes()) : reader.readList(ByteReader::readBytes));
         return new PlanState(
-                readCatalog(reader),
-                reader.readNullable(PlanState::readCatalog),
+                active,
+                reader.readNullable(_ -> CatalogCodec.applyDifference(active, reader.readBytes())),
                 reader.readList(ByteReader::readLong),
                 formatVersion == 1
                         ? ControlState.INITIAL
                         : requireNonNull(reader.readNullable(ControlState::readFrom)));
-    }
-
-    private static Catalog readCatalog(ByteReader reader) {
-        return CatalogCodec.decode(reader.readBytes());
     }
 }

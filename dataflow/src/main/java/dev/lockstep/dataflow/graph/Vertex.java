@@ -13,7 +13,7 @@ final class Vertex {
     final List<Vertex> inputs;
 
     /** One element for each edge to another vertex. */
-    final List<Vertex> consumers = new ArrayList<>();
+    final List<Vertex> consumers = new ArrayList<>(0);
 
     boolean isQueued;
 
@@ -27,7 +27,7 @@ final class Vertex {
     Vertex(PhysicalNode node, StreamOperator operator, List<Vertex> inputs) {
         this.node = node;
         this.operator = operator;
-        this.inputs = inputs;
+        this.inputs = List.copyOf(inputs);
         operator.getConsumers().clear();
         for (int index = 0; index < inputs.size(); index++) {
             Vertex input = inputs.get(index);

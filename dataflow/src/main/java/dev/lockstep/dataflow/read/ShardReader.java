@@ -18,7 +18,6 @@ import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,7 +43,7 @@ public final class ShardReader {
     private final StateStore store;
     private final BaseTables tables;
     private final SnapshotCache snapshots;
-    private final Map<Integer, NavigableMap<Long, ViewSource>> sourcesByView = new HashMap<>();
+    private final ViewSources sources;
     private final NavigableMap<Long, List<ViewError>> errorsByTimestamp = new TreeMap<>(Map.of(0L, List.of()));
 
     private long garbageBytes;
@@ -52,18 +51,23 @@ public final class ShardReader {
     public ShardReader(StateStore store, BaseTables tables) {
         this.store = store;
         this.tables = tables;
+        this.sources = new ViewSources(store);
         this.snapshots = new SnapshotCache(store);
     }
 
     /** Serves a view from {@code source} for the current and later timestamps. */
     public void setView(int viewId, ViewSource source) {
-        NavigableMap<Long, ViewSource> sources = sourcesByView.computeIfAbsent(viewId, _ -> new TreeMap<>());
-        sources.put(store.getTimestamp(), source);
-        discardHistory(sources);
+        sources.setSource(viewId, source);
     }
 
+    /** Makes a view unreadable at the current and later timestamps. */
     public void removeView(int viewId) {
-        sourcesByView.remove(viewId);
+        sources.setSource(viewId, null);
+    }
+
+    /** Forgets the sources that were replaced before the store's drop horizon. It must follow each step. */
+    public void releaseReplacedSources() {
+        sources.releaseReplacedSources();
     }
 
     /** Records this shard's errors at the current timestamp. It must be called at the end of every step. */
@@ -83,7 +87,7 @@ public final class ShardReader {
      */
     public ReadPage read(ReadRequest request) {
         checkTimestamp(request.timestamp());
-        return switch (tables.findTable(request.relationId())) {
+        return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
             case KeylessTable table ->
                 buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
             case KeyedTable table
@@ -92,7 +96,7 @@ public final class ShardReader {
                 readSource(
                         new ViewSource(table.getRows(), listKeyColumns(table.getDefinition()), table::toTableOrder),
                         request);
-            case null -> readSource(getViewSource(request), request);
+            case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), request);
         };
     }
 
@@ -115,19 +119,6 @@ public final class ShardReader {
                     timestamp,
                     store.getHorizon());
         }
-    }
-
-    private ViewSource getViewSource(ReadRequest request) {
-        NavigableMap<Long, ViewSource> sources = sourcesByView.get(request.relationId());
-        Map.Entry<Long, ViewSource> entry = sources == null ? null : sources.floorEntry(request.timestamp());
-        if (entry == null) {
-            throw LockstepException.format(
-                    ErrorCode.UNDEFINED_TABLE,
-                    "relation with id=%d does not exist at timestamp=%d",
-                    request.relationId(),
-                    request.timestamp());
-        }
-        return entry.getValue();
     }
 
     private List<ViewError> getErrors(ReadRequest request) {
@@ -181,7 +172,7 @@ public final class ShardReader {
     private ReadPage buildPage(ReadRequest request, long scanRowCount, ToLongFunction<PageBuilder> filler) {
         ValuePool pool = store.getPool();
         long oldPoolBytes = pool.getSizeBytes();
-        BaseTable table = tables.findTable(request.relationId());
+        BaseTable table = tables.findTableAt(request.relationId(), request.timestamp());
         try (PageBuilder page =
                 new PageBuilder(request, table == null ? null : table.getDefinition(), scanRowCount, pool)) {
             long nextPosition = filler.applyAsLong(page);

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
@@ -23,18 +24,17 @@ public final class OperatorContext {
     private final int inputKeyCount;
     private final String stateName;
     private final long owner;
-    private final List<RowTable> tables = new ArrayList<>();
-    private final List<DeltaTable> deltaTables = new ArrayList<>();
-    private final List<Runnable> cleanups = new ArrayList<>();
+    private final List<RowTable> tables = new ArrayList<>(0);
+    private final List<DeltaTable> deltaTables = new ArrayList<>(0);
+    private final List<Runnable> cleanups = new ArrayList<>(0);
     private boolean isDropped;
 
     /** @param stateName the prefix of the operator's table names; equal on all shards */
     public OperatorContext(ShardContext shard, PhysicalPlan plan, PhysicalNode node, String stateName) {
         this.shard = shard;
         this.node = node;
-        this.inputs = node.inputs().stream().map(plan::getNode).toList();
-        this.inputShapes =
-                inputs.stream().map(input -> StreamShape.of(plan, input)).toList();
+        this.inputs = List.copyOf(Lists.transform(node.inputs(), plan::getNode));
+        this.inputShapes = List.copyOf(Lists.transform(inputs, input -> StreamShape.of(plan, input)));
         this.inputKeyCount = !inputs.isEmpty() && inputs.getFirst().operator() instanceof Operator.Aggregate
                 ? plan.getInput(inputs.getFirst(), 0).valueTypes().size()
                 : 0;

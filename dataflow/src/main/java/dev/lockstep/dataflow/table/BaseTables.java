@@ -8,6 +8,8 @@ import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.plan.catalog.Catalog;
@@ -18,11 +20,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -49,6 +54,8 @@ public final class BaseTables {
     private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
 
     private final StepBuffers buffers;
+    private final Map<Integer, Long> creationTimestamps = new HashMap<>();
+    private final SequencedMap<Integer, DroppedTable> droppedTables = new LinkedHashMap<>();
     private final MissedUpdates missedUpdates;
     private final ChangeRouter router;
     private final ColumnCodec codec = new ColumnCodec();
@@ -60,6 +67,9 @@ public final class BaseTables {
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, boolean hasPermanentOverflows, Runnable loader) {}
+
+    /** A table that stays readable at the timestamps before {@code timestamp}. */
+    private record DroppedTable(BaseTable table, long timestamp) {}
 
     public BaseTables(StateStore store, int shardIndex, int shardCount) {
         this.store = store;
@@ -87,6 +97,7 @@ public final class BaseTables {
             BaseTable table = Objects.requireNonNull(tables.remove(tableId));
             table.discardExpiryQueue();
             table.drop();
+            droppedTables.put(tableId, new DroppedTable(table, store.getTimestamp()));
         }
     }
 
@@ -100,6 +111,20 @@ public final class BaseTables {
 
     public @Nullable BaseTable findTable(int tableId) {
         return tables.get(tableId);
+    }
+
+    /** Returns a current or recently dropped table, or throws UNDEFINED_TABLE if it was created after {@code timestamp}. */
+    public @Nullable BaseTable findTableAt(int tableId, long timestamp) {
+        DroppedTable dropped = droppedTables.get(tableId);
+        BaseTable table = dropped != null && timestamp < dropped.timestamp() ? dropped.table() : tables.get(tableId);
+        if (table != null && timestamp < creationTimestamps.getOrDefault(tableId, 0L)) {
+            throw LockstepException.format(
+                    ErrorCode.UNDEFINED_TABLE,
+                    "table \"%s\" was created after timestamp=%d",
+                    table.getDefinition().name(),
+                    timestamp);
+        }
+        return table;
     }
 
     public BaseTable getTable(int tableId) {
@@ -189,6 +214,7 @@ public final class BaseTables {
     public void apply(Consumer<TableDelta> consumer) {
         ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates, false);
         missedUpdates.deleteOldRows(context);
+        forgetDroppedTables();
         receive(readOwnShares());
         shares.sort(Comparator.comparingLong(Share::order));
         for (Share share : shares) {
@@ -229,7 +255,14 @@ public final class BaseTables {
         return new ByteReader(ownShares.getArray(), 0, ownShares.getSize());
     }
 
+    private void forgetDroppedTables() {
+        while (!droppedTables.isEmpty() && droppedTables.firstEntry().getValue().timestamp() < store.getDropHorizon()) {
+            creationTimestamps.remove(droppedTables.pollFirstEntry().getKey());
+        }
+    }
+
     private BaseTable createTable(TableDefinition definition) {
+        creationTimestamps.put(definition.id(), store.getTimestamp());
         return definition.hasPrimaryKey() ? new KeyedTable(store, definition) : new KeylessTable(store, definition);
     }
 

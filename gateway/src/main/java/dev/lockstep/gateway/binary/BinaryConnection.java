@@ -53,6 +53,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     private final FrameDecoder decoder = new FrameDecoder(MAX_UNAUTHENTICATED_FRAME_BYTES);
     private State state = State.AWAITING_HELLO;
     private String userName = "";
+    private long loginVersion;
     private @Nullable ScramExchange scram;
 
     /** Runs after the authentication, so that only a user learns about the cluster's history. */
@@ -205,6 +206,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         if (catalog.getVersion() == 0) {
             throw new LockstepException(ErrorCode.UNAVAILABLE, "the cluster is starting");
         }
+        loginVersion = catalog.getVersion();
         scram = new ScramExchange(userName, Authenticator.findVerifier(catalog, userName));
         sendMessage(new Message.Authentication(scram.createServerFirst(hello.scramMessage())));
         state = State.AWAITING_PROOF;
@@ -215,6 +217,8 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
             producer.handleMessage(message);
         } else if (state == State.STREAMING) {
             throw Connection.createUnexpectedMessageError(message);
+        } else if (context.gateway().getCachedCatalog().hasNewerUser(userName, loginVersion)) {
+            throw LockstepException.format(ErrorCode.UNAVAILABLE, "user \"%s\" was recreated; connect again", userName);
         } else if (message instanceof Message.OpenProducer open) {
             // A share of its own keeps the same user's queries from refusing a producer.
             reserveFramesFor(userName + " (producer)");

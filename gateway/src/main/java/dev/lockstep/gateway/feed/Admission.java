@@ -2,7 +2,6 @@ package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
@@ -31,8 +30,10 @@ final class Admission {
     }
 
     /** Throws unless the request's views exist in catalog and its user may read them. */
-    static void checkAccess(FeedRequest request, Catalog catalog) {
-        CatalogUser user = Authenticator.requireUser(catalog, request.userName());
+    static void checkAccess(Subscriber subscriber, Catalog catalog) {
+        FeedRequest request = subscriber.request;
+        CatalogUser user = catalog.getUser(request.userName(), subscriber.loginVersion);
+        subscriber.loginVersion = Math.min(subscriber.loginVersion, catalog.getVersion());
         for (FeedView view : request.views()) {
             if (catalog.findRelation(view.id()) == null) {
                 throw LockstepException.format(ErrorCode.VIEW_DROPPED, "view \"%s\" was dropped", view.name());
@@ -88,7 +89,7 @@ final class Admission {
         if (cursor != null && cursor > snapshot.timestamp()) {
             throw CursorValidator.createForeignCursorError(cursor);
         }
-        checkAccess(request, snapshot.catalog());
+        checkAccess(subscriber, snapshot.catalog());
     }
 
     private CompletableFuture<Optional<FeedEvent.ViewError>> positionView(Subscriber subscriber, int viewIndex) {

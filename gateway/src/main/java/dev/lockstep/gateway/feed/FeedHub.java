@@ -135,7 +135,7 @@ public final class FeedHub implements FeedService {
 
     private static void checkAccess(Subscriber subscriber, Catalog catalog) {
         try {
-            Admission.checkAccess(subscriber.request, catalog);
+            Admission.checkAccess(subscriber, catalog);
         } catch (LockstepException refusal) {
             subscriber.fail(refusal);
         }

@@ -38,6 +38,9 @@ final class Subscriber {
     private final FeedSink sink;
     private volatile boolean isClosed;
 
+    /** The first catalog version at which the user was checked, which tells it from a later user of the same name. */
+    volatile long loginVersion = Long.MAX_VALUE;
+
     Subscriber(FeedRequest request, FeedSink sink) {
         this.request = request;
         this.views = request.views();

@@ -4,18 +4,27 @@ import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.SegmentValidator;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.TransactionWriter;
+import dev.lockstep.transport.Environment;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Saves one transaction of a SQL session, whose statements have been authorized already. */
 public final class SqlTransactionWriter implements TransactionWriter, CommitListener {
+    private final Environment environment;
     private final CatalogCache catalogs;
     private final IngestStream stream;
     private final SegmentValidator validator = SegmentValidator.forBoundStatements();
     private final CompletableFuture<Long> commitTimestamp = new CompletableFuture<>();
 
+    private @Nullable Catalog pendingCatalog;
+    private UnaryOperator<ValidSegment> authorizer = UnaryOperator.identity();
+
     public SqlTransactionWriter(IngestService service) {
+        this.environment = service.environment;
         this.catalogs = service.catalogs;
         this.stream = service.openStream(this);
     }
@@ -35,6 +44,32 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     }
 
     @Override
+    public void setUser(String userName, long loginVersion) {
+        authorizer = segment -> segment.withUser(userName);
+    }
+
+    @Override
+    public void setCatalog(Catalog catalog) {
+        pendingCatalog = catalog;
+    }
+
+    @Override
+    public CompletableFuture<PreparedWrites> prepare(ChangeSegment lastChunk) {
+        CompletableFuture<PreparedWrites> prepared = new CompletableFuture<>();
+        commitTimestamp.exceptionally(failure -> {
+            prepared.completeExceptionally(failure);
+            return 0L;
+        });
+        stream.commitSegment(validateChunk(lastChunk), entry -> {
+            stream.close();
+            prepared.complete(
+                    commit -> EventLoopCalls.callOnEventLoop(environment, () -> catalogs.commitCatalog(commit, entry)));
+            return new CompletableFuture<>();
+        });
+        return prepared;
+    }
+
+    @Override
     public void handleCommit(int transactionCount, long timestamp, int firstIndex) {
         commitTimestamp.complete(timestamp);
     }
@@ -45,8 +80,8 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     }
 
     private ValidSegment validateChunk(ChangeSegment chunk) {
-        Catalog catalog = catalogs.getCatalog();
-        return ValidSegment.validate(
-                chunk, validator, id -> catalog.getTable(id).definition());
+        Catalog catalog = pendingCatalog == null ? catalogs.getCatalog() : pendingCatalog;
+        return authorizer.apply(ValidSegment.validate(
+                chunk, validator, id -> catalog.getTable(id).definition()));
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
@@ -14,7 +16,6 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Scheduler;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,10 +49,16 @@ public final class CatalogCache {
         return catalog;
     }
 
-    /** Returns the catalog of the published timestamp or a later one, or else the oldest catalog that is kept. */
-    Catalog getCatalogAt(long timestamp) {
-        return Objects.requireNonNullElse(catalogsByTimestamp.floorEntry(timestamp), catalogsByTimestamp.firstEntry())
-                .getValue();
+    /** Returns the catalog of the published timestamp, or throws STALENESS_EXCEEDED if only later ones are known. */
+    Catalog getCatalogAt(long publishedTimestamp) {
+        Map.Entry<Long, Catalog> entry = catalogsByTimestamp.floorEntry(publishedTimestamp);
+        if (entry == null) {
+            throw LockstepException.format(
+                    ErrorCode.STALENESS_EXCEEDED,
+                    "published timestamp=%d is older than the catalogs of this gateway",
+                    publishedTimestamp);
+        }
+        return entry.getValue();
     }
 
     /** Releases the catalogs that were superseded at or before publishedTimestamp. */
@@ -96,7 +103,12 @@ public final class CatalogCache {
         return CompletableFuture.supplyAsync(() -> CatalogCodec.encodeDifference(base, next), decoder)
                 .thenComposeAsync(
                         bytes -> sequencer.compareAndSetCatalog(
-                                base.getVersion(), bytes, next.restrictsWritesOf(base), writes, commit.readTimestamp()),
+                                base.getVersion(),
+                                bytes,
+                                next.restrictsWritesOf(base),
+                                writes,
+                                commit.readTimestamp(),
+                                commit.readsExpiringRows()),
                         scheduler)
                 .thenApply(result -> {
                     long timestamp = result.orElseThrow(commit::createConflictError);

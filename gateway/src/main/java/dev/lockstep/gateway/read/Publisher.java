@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Publishes completed timestamps, each only once the catalog that is active at it is loaded. So no feed delivers a
+ * Publishes completed timestamps, each only once every catalog up to it is loaded. So no feed delivers a
  * timestamp at which its view was already dropped. Confined to the event loop.
  */
 public final class Publisher {
@@ -37,14 +37,14 @@ public final class Publisher {
 
     private void publishHeld() {
         while (!held.isEmpty()
-                && held.getFirst().activeCatalogVersion()
+                && held.getFirst().latestCatalogVersion()
                         <= catalogs.getCatalog().getVersion()) {
             listener.accept(held.remove());
         }
         if (!held.isEmpty() && !isLoading) {
             isLoading = true;
             environment.whenComplete(
-                    catalogs.loadVersion(held.getFirst().activeCatalogVersion()),
+                    catalogs.loadVersion(held.getFirst().latestCatalogVersion()),
                     _ -> finishLoad(),
                     _ -> environment.getScheduler().schedule(RETRY_DELAY, this::finishLoad));
         }

@@ -154,7 +154,7 @@ public final class SnapshotChooser {
             }
             return new Snapshot(
                     timestamp,
-                    catalogs.getCatalog(),
+                    catalogs.getCatalogAt(timestamp),
                     false,
                     ages.getMinTimestamp(environment.getClock().getMonotonicMillis(), maxStalenessMillis));
         });

@@ -42,6 +42,9 @@ public final class Timeline {
         }
     }
 
+    /** A catalog version, and the first timestamp at which this gateway saw it active. */
+    private record Activation(long version, long timestamp) {}
+
     private final Environment environment;
     private final NavigableMap<Long, State> statesByTimestamp = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
@@ -49,6 +52,7 @@ public final class Timeline {
     private State state = State.INITIAL;
     private double backfillProgress = 1;
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
+    private volatile Activation activation = new Activation(0, 0);
     private volatile long publishedTimestamp;
     private volatile long publishedMillis;
 
@@ -72,6 +76,12 @@ public final class Timeline {
         return failedViews;
     }
 
+    /** Returns whether the last activation shows that a catalog version is active at timestamp. Thread-safe. */
+    public boolean isKnownActive(long version, long timestamp) {
+        Activation last = activation;
+        return version <= last.version() && last.timestamp() <= timestamp;
+    }
+
     public double getBackfillProgress() {
         return backfillProgress;
     }
@@ -91,6 +101,9 @@ public final class Timeline {
         }
         if (statesByTimestamp.size() > MAX_CHANGE_COUNT) {
             statesByTimestamp.pollFirstEntry();
+        }
+        if (next.activeCatalogVersion() != activation.version()) {
+            activation = new Activation(next.activeCatalogVersion(), completed.timestamp());
         }
         state = next;
         backfillProgress = completed.backfillProgress();

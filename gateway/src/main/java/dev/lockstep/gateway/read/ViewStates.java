@@ -61,6 +61,13 @@ public final class ViewStates {
                         catalog.getCreationVersion(viewId) <= state.activeCatalogVersion(), state.findError(viewId)));
     }
 
+    /** Returns whether a catalog version is active at timestamp, once that is published. */
+    public CompletableFuture<Boolean> isCatalogActive(long version, long timestamp) {
+        return timeline.awaitTimestamp(timestamp)
+                .thenCompose(_ -> getState(timestamp))
+                .thenApply(state -> version <= state.activeCatalogVersion());
+    }
+
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */
     CompletableFuture<CatalogRelation> checkNotDropped(int viewId) {
         return catalogs.acquireStrictSnapshot()

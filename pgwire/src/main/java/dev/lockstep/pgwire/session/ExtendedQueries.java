@@ -22,6 +22,7 @@ import dev.lockstep.query.Backend;
 import dev.lockstep.query.ParsedScript;
 import dev.lockstep.query.PreparedStatement;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.StatementResult;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.StatementSyntax;
@@ -69,7 +70,7 @@ final class ExtendedQueries {
                 decodeParameters(message.readList(message::readValue), parameterFormats, prepared.parameterTypes());
         FormatCodes resultFormats = new FormatCodes(message.readList(message::readUnsignedShort));
         Portal portal =
-                new Portal(() -> session.execute(requireNonNull(prepared.statement()), values), resultFormats, false);
+                new Portal(() -> executeStatement(requireNonNull(prepared.statement()), values), resultFormats, false);
         long sizeBytes = prepared.sizeBytes() + 2L * message.getBody().length;
         objects.portals()
                 .addObject(
@@ -116,6 +117,10 @@ final class ExtendedQueries {
         PreparedStatement statement = session.prepare(
                 statements.getFirst(),
                 declaredTypes.stream().map(PostgresType::getDataType).toList());
+        if (statement.parsed().syntax() instanceof StatementSyntax.SubscribeSyntax) {
+            statement =
+                    new PreparedStatement(statement.parsed(), statement.parameterTypes(), getResultColumns(statement));
+        }
         List<PostgresType> types = new ArrayList<>();
         for (int index = 0; index < statement.parameterTypes().size(); index++) {
             boolean isDeclared = index < declaredTypes.size() && declaredTypes.get(index) != PostgresType.UNKNOWN;
@@ -127,6 +132,15 @@ final class ExtendedQueries {
         }
         return new SessionObjects.Prepared(
                 statement, types, script.sizeBytes() + text.length() + BYTES_PER_PARAMETER * types.size());
+    }
+
+    private StatementResult executeStatement(PreparedStatement statement, List<Literal> values) {
+        StatementResult result = session.execute(statement, values);
+        if (result instanceof StatementResult.Protocol(Statement.Subscribe subscribe)
+                && !statement.describesColumns(FeedRows.forStatement(subscribe).columns())) {
+            throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, PreparedStatement.CHANGED_RESULT_MESSAGE);
+        }
+        return result;
     }
 
     private List<Literal> decodeParameters(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.PreparedStatement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.lang.invoke.MethodHandles;
@@ -148,6 +149,10 @@ public final class MessageBuffer {
         beginMessage(type);
         writeByte('S').writeString(severity).writeByte('V').writeString(severity);
         writeByte('C').writeString(sqlState).writeByte('M').writeString(message);
+        if (message.equals(PreparedStatement.CHANGED_RESULT_MESSAGE)) {
+            // pgjdbc and asyncpg prepare a statement again only if the error names this routine of PostgreSQL.
+            writeByte('R').writeString("RevalidateCachedQuery");
+        }
         writeByte(0).endMessage();
     }
 }

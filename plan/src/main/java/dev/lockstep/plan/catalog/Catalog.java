@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -38,13 +39,15 @@ public final class Catalog {
     private final PersistentMap<Integer, RelationEntry> plannedRelations;
 
     final PersistentMap<Integer, RelationEntry> relations;
-    final PersistentMap<String, CatalogUser> users;
+    final PersistentMap<String, UserEntry> users;
     final PersistentMap<String, CatalogConnector> connectors;
 
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
 
     record RelationEntry(CatalogRelation relation, long creationVersion) {}
+
+    record UserEntry(CatalogUser user, long creationVersion) {}
 
     private Catalog(Builder builder) {
         version = builder.version;
@@ -137,7 +140,7 @@ public final class Catalog {
     }
 
     public List<CatalogUser> getUsers() {
-        return users.listValues();
+        return users.listValues().stream().map(UserEntry::user).toList();
     }
 
     public List<CatalogConnector> getConnectors() {
@@ -157,7 +160,27 @@ public final class Catalog {
     }
 
     public @Nullable CatalogUser findUser(String name) {
-        return users.get(name);
+        UserEntry entry = users.get(name);
+        return entry == null ? null : entry.user();
+    }
+
+    /** Returns whether a user with this name was created after {@code earlierVersion}. */
+    public boolean hasNewerUser(String name, long earlierVersion) {
+        UserEntry entry = users.get(name);
+        return entry != null && entry.creationVersion() > earlierVersion;
+    }
+
+    /** Returns the user who had this name at {@code loginVersion}, or throws PERMISSION_DENIED if that user was dropped. */
+    public CatalogUser getUser(String name, long loginVersion) {
+        CatalogUser user = findUser(name);
+        if (user == null || hasNewerUser(name, loginVersion)) {
+            throw LockstepException.format(
+                    ErrorCode.PERMISSION_DENIED,
+                    "user \"%s\" %s",
+                    name,
+                    user == null ? "does not exist" : "was dropped; log in again");
+        }
+        return user;
     }
 
     public @Nullable CatalogConnector findConnector(String name) {
@@ -249,6 +272,9 @@ public final class Catalog {
                     .filter(entry -> entry.creationVersion() > newVersion)
                     .forEach(entry ->
                             builder.resetCreationVersion(entry.relation().id()));
+            users.listValues().stream()
+                    .filter(entry -> entry.creationVersion() > newVersion)
+                    .forEach(entry -> builder.setUser(new UserEntry(entry.user(), newVersion)));
         }
         return builder.build();
     }
@@ -264,11 +290,13 @@ public final class Catalog {
         return builder;
     }
 
-    private static boolean losesAccess(@Nullable CatalogUser before, @Nullable CatalogUser after) {
+    private static boolean losesAccess(@Nullable UserEntry before, @Nullable UserEntry after) {
         return before != null
                 && (after == null
-                        || !after.withGrants(before.grants()).equals(before)
-                        || !Set.copyOf(after.grants()).containsAll(before.grants()));
+                        || after.creationVersion() != before.creationVersion()
+                        || after.user().superuser() != before.user().superuser()
+                        || !Set.copyOf(after.user().grants())
+                                .containsAll(before.user().grants()));
     }
 
     private static CatalogTable requireTable(CatalogRelation relation) {
@@ -284,7 +312,7 @@ public final class Catalog {
         private PersistentMap<Integer, RelationEntry> plannedRelations = relations;
         private PersistentMap<String, CatalogRelation> relationsByName = PersistentMap.createEmpty();
         private PersistentMap<Integer, CatalogTable> tables = PersistentMap.createEmpty();
-        private PersistentMap<String, CatalogUser> users = PersistentMap.createEmpty();
+        private PersistentMap<String, UserEntry> users = PersistentMap.createEmpty();
         private PersistentMap<String, CatalogConnector> connectors = PersistentMap.createEmpty();
         private long version;
         private int nextId = 1;
@@ -310,7 +338,7 @@ public final class Catalog {
 
         /** Removes a relation and the grants on it. */
         public Builder removeRelation(int id) {
-            for (CatalogUser user : users.listValues()) {
+            for (CatalogUser user : Lists.transform(users.listValues(), UserEntry::user)) {
                 List<Grant> grants = user.grants().stream()
                         .filter(grant -> grant.relationId() != id)
                         .toList();
@@ -322,8 +350,8 @@ public final class Catalog {
         }
 
         public Builder putUser(CatalogUser user) {
-            users = users.withValue(user.name(), user);
-            return this;
+            UserEntry previous = users.get(user.name());
+            return setUser(new UserEntry(user, previous == null ? version : previous.creationVersion()));
         }
 
         public Builder removeUser(String name) {
@@ -361,6 +389,11 @@ public final class Catalog {
                 relationsByName = relationsByName.withValue(entry.relation().name(), entry.relation());
             }
             return setNextId(Math.max(nextId, id + 1));
+        }
+
+        Builder setUser(UserEntry entry) {
+            users = users.withValue(entry.user().name(), entry);
+            return this;
         }
 
         Builder setVersion(long newVersion) {

@@ -108,9 +108,11 @@ public final class CatalogCodec {
                     USER + change.key(),
                     encodeValue(
                             change.newValue(),
-                            (user, writer) -> user.withGrants(List.of()).writeTo(writer)));
-            Set<Grant> grants = copyGrants(change.newValue());
-            for (Grant grant : Sets.symmetricDifference(grants, copyGrants(change.oldValue()))) {
+                            (entry, writer) -> entry.user()
+                                    .withGrants(List.of())
+                                    .writeTo(writer.writeVarint(entry.creationVersion()))));
+            Set<Grant> grants = copyGrants(next.findUser(change.key()));
+            for (Grant grant : Sets.symmetricDifference(grants, copyGrants(base.findUser(change.key())))) {
                 entries.put(
                         GRANT + grant.privilege() + "/" + grant.relationId() + "/" + change.key(),
                         encodeValue(grants.contains(grant) ? grant : null, (_, _) -> {}));
@@ -192,9 +194,13 @@ public final class CatalogCodec {
                 grants.add(grant);
             }
         });
-        users.forEach((name, value) -> decodeValue(value, CatalogUser::readFrom)
-                .map(user -> user.withGrants(List.copyOf(requireNonNull(grantsByUser.get(name)))))
-                .ifPresentOrElse(next::putUser, () -> next.removeUser(name)));
+        users.forEach((name, value) -> decodeValue(value, (reader, version) -> {
+                    long creationVersion = reader.readVarint();
+                    List<Grant> grants = List.copyOf(requireNonNull(grantsByUser.get(name)));
+                    return new Catalog.UserEntry(
+                            CatalogUser.readFrom(reader, version).withGrants(grants), creationVersion);
+                })
+                .ifPresentOrElse(next::setUser, () -> next.removeUser(name)));
     }
 
     private static Set<Grant> copyGrants(@Nullable CatalogUser user) {

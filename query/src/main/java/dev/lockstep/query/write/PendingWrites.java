@@ -16,6 +16,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.write.WriteOutcome;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,7 @@ public final class PendingWrites {
 
     private final Backend backend;
     private final Waiter waiter;
+    private final Consumer<TransactionWriter> authorizer;
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
     private final Set<Integer> writtenTableIds = new HashSet<>();
@@ -59,7 +63,9 @@ public final class PendingWrites {
     private boolean hasChunks;
     private @Nullable TransactionWriter writer;
 
-    public PendingWrites(Backend backend, Waiter waiter) {
+    /** {@code authorizer} sets the session's user on each transaction's writer. */
+    public PendingWrites(Backend backend, Waiter waiter, Consumer<TransactionWriter> authorizer) {
+        this.authorizer = authorizer;
         this.backend = backend;
         this.waiter = waiter;
         outcomes = createOutcomes();
@@ -85,8 +91,8 @@ public final class PendingWrites {
     }
 
     /** Returns whether a concurrent write could change the outcome of a statement. */
-    public boolean hasPreconditions() {
-        return outcomes.dependsOnTablesOf(backend.getCachedCatalog());
+    public boolean hasPreconditions(Catalog committedCatalog) {
+        return outcomes.dependsOnTablesOf(committedCatalog);
     }
 
     /**
@@ -99,14 +105,30 @@ public final class PendingWrites {
 
     /** Commits the transaction, resolves its statements and returns its timestamp. */
     public long commit() {
+        return commitChunks(lastChunk -> waiter.awaitCommit(getWriter().commit(lastChunk)));
+    }
+
+    /** Like {@link #commit}, but {@code committer} saves the changes together with the DDL of {@code pendingCatalog}. */
+    public long commitWithCatalog(Catalog pendingCatalog, ToLongFunction<TransactionWriter.PreparedWrites> committer) {
+        getWriter().setCatalog(pendingCatalog);
+        outcomes.markCheckedForCommit();
+        return commitChunks(
+                lastChunk -> committer.applyAsLong(waiter.await(getWriter().prepare(lastChunk))));
+    }
+
+    private long commitChunks(ToLongFunction<ChangeSegment> lastChunkCommitter) {
         waiter.checkCanceled();
         for (ChangeSegment chunk : heldChunks) {
             waiter.await(getWriter().appendChunk(chunk));
         }
         boolean isConditional = hasChunks || outcomes.isConditional();
         CommitConditions conditions = outcomes.beginCommit();
-        long timestamp =
-                waiter.awaitCommit(getWriter().commit(isConditional ? buildChunk(conditions) : builder.buildChunk()));
+        int changeCount = builder.getChangeCount();
+        ChangeSegment lastChunk = isConditional ? buildChunk(conditions) : builder.buildChunk();
+        if (isConditional && outcomes.isCheckedForCommit()) {
+            outcomes.addChunk(lastChunk, changeCount);
+        }
+        long timestamp = lastChunkCommitter.applyAsLong(lastChunk);
         outcomes.finishCommit(
                 isConditional
                         ? waiter.awaitCommit(backend.fetchWriteOutcome(timestamp, transactionId))
@@ -225,6 +247,7 @@ public final class PendingWrites {
     private TransactionWriter getWriter() {
         if (writer == null) {
             writer = backend.beginTransaction();
+            authorizer.accept(writer);
         }
         return writer;
     }

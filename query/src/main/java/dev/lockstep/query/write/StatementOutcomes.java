@@ -82,6 +82,15 @@ final class StatementOutcomes implements AutoCloseable {
         return conditionalTables.stream().anyMatch(table -> SnapshotRows.isCommitted(table, catalog));
     }
 
+    /** Notes that {@link #checkOutcomes} directly precedes the commit, so that the workers must not abort it. */
+    void markCheckedForCommit() {
+        isCheckedForCommit = true;
+    }
+
+    boolean isCheckedForCommit() {
+        return isCheckedForCommit;
+    }
+
     boolean hasFailedStatement() {
         return hasFailedStatement;
     }
@@ -114,7 +123,6 @@ final class StatementOutcomes implements AutoCloseable {
     /** Evaluates all statements again at {@code snapshot}, and throws unless each has its reported outcome. */
     void checkOutcomes(Snapshot snapshot) {
         if (uncheckedStatements.isEmpty() && !dependsOnTablesOf(snapshot.catalog())) {
-            isCheckedForCommit = true;
             return;
         }
         predictor.restartEvaluation();
@@ -128,7 +136,6 @@ final class StatementOutcomes implements AutoCloseable {
         if (!evaluation.getOffsets().equals(reportedOffsets)) {
             throw WriteFailure.ROW_COUNT_CONFLICT.toException();
         }
-        isCheckedForCommit = true;
     }
 
     /** Leaves the open statements to the workers, and returns the conditions under which they may commit. */

@@ -126,7 +126,8 @@ public final class TimestampIssuer {
         long nowMillis = getNowMillis();
         boolean isWithinBudget = budget.getAdmissionMillis() <= nowMillis;
         boolean hasCatalogChange = !catalogChanges.isEmpty() && catalogBudget.getAdmissionMillis() <= nowMillis;
-        boolean isAdmitting = !pauses.updatePause(nowMillis)
+        boolean isPaused = pauses.updatePause(nowMillis);
+        boolean isAdmitting = !isPaused
                 && isWithinBudget
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
@@ -138,7 +139,9 @@ public final class TimestampIssuer {
             setTimer(nowMillis + configuration.timestampInterval().toMillis());
             return;
         }
-        long dueMillis = pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+        long dueMillis = isPaused && !hasWork
+                ? Pacer.NEVER
+                : pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
         long wakeMillis = Longs.min(
                 dueMillis,
                 pauses.getWakeMillis(),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param invalidatesInput whether later timestamps refuse the entries that were validated against an earlier version
  * @param writes an entry without a producer, which becomes the first of its timestamp
  * @param readTimestamp unless 0, the change is refused if a later timestamp has input
+ * @param readsExpiringRows whether a later timestamp without input refuses it too
  */
 public record CatalogChange(
         long requestId,
@@ -19,4 +20,5 @@ public record CatalogChange(
         byte[] bytes,
         boolean invalidatesInput,
         @Tag(5) @Nullable InputEntry writes,
-        @Tag(6) long readTimestamp) {}
+        @Tag(6) long readTimestamp,
+        @Tag(7) boolean readsExpiringRows) {}

@@ -307,6 +307,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private @Nullable StoredCatalog changeCatalog(CatalogChange change, long timestamp, InputAdmission admission) {
         if (change.expectedVersion() != catalogs.getNewest().version()
                 || (change.readTimestamp() != 0 && mayHaveInputAfter(change.readTimestamp()))
+                || (change.readsExpiringRows() && change.readTimestamp() != latestTimestamp)
                 || (change.writes() != null
                         && !(admission.admitEntry(change.writes()) instanceof EntryOutcome.Accepted))) {
             return null;

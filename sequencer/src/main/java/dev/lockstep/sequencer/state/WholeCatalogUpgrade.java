@@ -30,7 +30,8 @@ final class WholeCatalogUpgrade {
                                 bytes,
                                 change.invalidatesInput(),
                                 null,
-                                0),
+                                0,
+                                false),
                         commit.checkpoint(),
                         commit.retentionMillis(),
                         commit.control()));

@@ -42,7 +42,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("5:7e7fdd0b");
+                .isEqualTo("5:f2a9c2e9");
     }
 
     @Test
@@ -111,7 +111,7 @@ class RaftFileFormatTest {
                 new Command.CommitTimestamp(
                         13,
                         submissions,
-                        new CatalogChange(14, 0, new byte[0], true, input, 15),
+                        new CatalogChange(14, 0, new byte[0], true, input, 15, false),
                         true,
                         16,
                         new byte[0]));

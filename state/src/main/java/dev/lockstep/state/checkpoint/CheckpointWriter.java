@@ -29,6 +29,9 @@ public final class CheckpointWriter implements AutoCloseable {
     /** A block takes time to copy however well it compresses. */
     private static final int MIN_BLOCK_COST_BYTES = 8 << 10;
 
+    /** The cost of finding that a table has no further block. */
+    private static final int TABLE_COST_BYTES = 128;
+
     private final StateStore store;
     private final ShardRange range;
     private final byte[] metadata;
@@ -122,7 +125,7 @@ public final class CheckpointWriter implements AutoCloseable {
         for (int writtenBytes = 0; writtenBytes < SLICE_BYTES && tableIndex < tableWriters.size(); ) {
             TableWriter table = tableWriters.get(tableIndex);
             int sizeBytes = table.writeBlock();
-            writtenBytes += Math.max(MIN_BLOCK_COST_BYTES, sizeBytes);
+            writtenBytes += sizeBytes < 0 ? TABLE_COST_BYTES : Math.max(MIN_BLOCK_COST_BYTES, sizeBytes);
             tableIndex += sizeBytes < 0 ? 1 : 0;
             if (!table.hasOwnChain()) {
                 sharedPartCount = buffer.getPartCount() + (buffer.isEmpty() ? 0 : 1);

@@ -20,6 +20,7 @@ import java.util.List;
  * @param deltas the selected rows, in any number of entries for each view
  * @param errors the errors of all views, selected or not
  * @param restoreVersion the newest topology version at which one of the replicas began its restore; 0 in history
+ * @param latestCatalogVersion the newest catalog that was committed at or before this timestamp; the active one in history
  */
 public record CompletedTimestamp(
         long timestamp,
@@ -30,7 +31,8 @@ public record CompletedTimestamp(
         long selectionVersion,
         List<ViewDelta> deltas,
         List<ViewError> errors,
-        long restoreVersion) {
+        long restoreVersion,
+        long latestCatalogVersion) {
 
     /** Creates an entry of the history. */
     public CompletedTimestamp(
@@ -51,7 +53,8 @@ public record CompletedTimestamp(
                 selectionVersion,
                 deltas,
                 errors,
-                0);
+                0,
+                activeCatalogVersion);
     }
 
     /** Merges the outputs of disjoint sets of shards at one timestamp. */
@@ -91,7 +94,8 @@ public record CompletedTimestamp(
                 parts.stream()
                         .mapToLong(CompletedTimestamp::restoreVersion)
                         .max()
-                        .orElseThrow());
+                        .orElseThrow(),
+                first.latestCatalogVersion);
     }
 
     /** Returns the deltas of all views on local shards, which satisfy any selection. */
@@ -111,7 +115,8 @@ public record CompletedTimestamp(
                 ViewError.combine(outputs.stream()
                         .flatMap(output -> output.errors().stream())
                         .toList()),
-                restoreVersion);
+                restoreVersion,
+                first.latestCatalogVersion());
     }
 
     public CompletedTimestamp withDeltas(long newSelectionVersion, List<ViewDelta> newDeltas) {
@@ -124,7 +129,8 @@ public record CompletedTimestamp(
                 newSelectionVersion,
                 newDeltas,
                 errors,
-                restoreVersion);
+                restoreVersion,
+                latestCatalogVersion);
     }
 
     /** Returns the approximate size, which is positive even without deltas. */

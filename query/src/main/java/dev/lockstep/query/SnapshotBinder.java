@@ -1,0 +1,123 @@
+package dev.lockstep.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.query.read.QueryRunner;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.statement.Statement;
+import dev.lockstep.sql.statement.Statement.Select;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one statement. A query is bound against the catalog of its transaction's snapshot, at which its views are active. */
+record SnapshotBinder(
+        Backend backend,
+        Waiter waiter,
+        SessionBinder binder,
+        SessionTransaction transaction,
+        ParsedStatement parsed,
+        List<Literal> values) {
+    /** A read with a freshness bound waits for a small view's backfill, and is refused during a longer one. */
+    private static final long MAX_BOUNDED_WAIT_MILLIS = 1000;
+
+    /** Binds against the newest catalog, or for a query that DDL has since invalidated, against that of the snapshot. */
+    Statement bindStatement() {
+        try {
+            return binder.bind(transaction.findPendingCatalog(), parsed, values);
+        } catch (LockstepException failure) {
+            Snapshot snapshot = transaction.findSnapshot();
+            Statement earlier =
+                    snapshot == null || transaction.findPendingCatalog() != null ? null : tryBindAt(snapshot);
+            if (earlier == null || findQuery(earlier) == null) {
+                throw failure;
+            }
+            return earlier;
+        }
+    }
+
+    /**
+     * Acquires the snapshot of a query that {@link #bindStatement} has just returned, and binds it there. If {@code
+     * mayReplaceSnapshot}, it waits for views that are being backfilled. Any other statement is returned unchanged.
+     */
+    Statement rebindQuery(Statement statement, ReadOptions options, boolean mayReplaceSnapshot) {
+        Select query = findQuery(statement);
+        if (query == null || !QueryRunner.needsSnapshot(query) || transaction.findPendingCatalog() != null) {
+            return statement;
+        }
+        long boundVersion = binder.getLastCatalogVersion();
+        while (true) {
+            Snapshot snapshot = transaction.acquireSnapshot(query, options);
+            long version = snapshot.catalog().getVersion();
+            Statement rebound = statement;
+            if (version < boundVersion) {
+                rebound = tryBindAt(snapshot);
+            } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
+                rebound = binder.bindAtSnapshot(snapshot, parsed, values);
+            }
+            long requiredVersion = rebound == null ? boundVersion : getNewestViewVersion(rebound, snapshot.catalog());
+            if (rebound != null
+                    && (requiredVersion == 0
+                            || snapshot.isAsOf()
+                            || waiter.await(backend.isCatalogActive(requiredVersion, snapshot.timestamp())))) {
+                return rebound;
+            }
+            if (!mayReplaceSnapshot) {
+                throw createUnavailableError(ErrorCode.CATALOG_CONFLICT, snapshot);
+            }
+            CompletableFuture<Boolean> activation =
+                    backend.awaitCatalogVersion(requiredVersion).thenApply(_ -> true);
+            if (options.maxStalenessMillis() != null) {
+                activation.completeOnTimeout(
+                        false, Math.min(options.maxStalenessMillis(), MAX_BOUNDED_WAIT_MILLIS), TimeUnit.MILLISECONDS);
+            }
+            if (!waiter.await(activation)) {
+                throw createUnavailableError(ErrorCode.STALENESS_EXCEEDED, snapshot);
+            }
+            transaction.releaseSnapshot();
+        }
+    }
+
+    private @Nullable Statement tryBindAt(Snapshot snapshot) {
+        try {
+            return binder.bindAtSnapshot(snapshot, parsed, values);
+        } catch (LockstepException _) {
+            return null;
+        }
+    }
+
+    /** Returns the query of a SELECT, DECLARE or COPY TO. */
+    static @Nullable Select findQuery(Statement statement) {
+        return switch (statement) {
+            case Select select -> select;
+            case Statement.DeclareCursor declare -> findQuery(declare.source());
+            case Statement.CopyTo copy -> findQuery(copy.source());
+            default -> null;
+        };
+    }
+
+    /** Returns the newest creation version of the materialized views that a query reads, or 0. */
+    private static long getNewestViewVersion(Statement statement, Catalog catalog) {
+        return LogicalPlans.getScannedRelationIds(
+                        requireNonNull(findQuery(statement)).plan())
+                .stream()
+                .filter(id -> catalog.findRelation(id) instanceof CatalogView)
+                .mapToLong(catalog::getCreationVersion)
+                .max()
+                .orElse(0);
+    }
+
+    private static LockstepException createUnavailableError(ErrorCode code, Snapshot snapshot) {
+        return LockstepException.format(
+                code,
+                "a relation of the query was created after timestamp=%d or was still backfilling; read at a later timestamp",
+                snapshot.timestamp());
+    }
+}
