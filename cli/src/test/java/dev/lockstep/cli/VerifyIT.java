@@ -14,13 +14,20 @@ final class VerifyIT {
     void keepsEveryPromiseUnderFaults() throws IOException, InterruptedException {
         JsonNode report =
                 CHECKOUT.runForJson("verify --duration 60s --rate 2000 --clients 3 --workers 4 --node-option threads=1"
-                        + " --faults kill,pause,old_disk,group_loss,full_restart");
+                        + " --faults kill,pause,old_disk,group_loss,full_restart,restore");
 
         assertThat(report.get("violations")).isEmpty();
         assertThat(report.get("counts").fieldNames())
                 .toIterable()
                 .contains(
-                        "transactions", "sql_transactions", "strict_sql_reads", "feed_events", "oracle_nonempty_views")
-                .anyMatch(name -> name.startsWith("faults_"));
+                        "transactions",
+                        "sql_transactions",
+                        "strict_sql_reads",
+                        "feed_events",
+                        "oracle_nonempty_views",
+                        "http_producer_probes",
+                        "java_producer_probes",
+                        "faults_restore")
+                .anyMatch(name -> name.startsWith("faults_") && !name.equals("faults_restore"));
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.verifier;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.verifier.actor.Reader;
+import dev.lockstep.verifier.actor.StreamProbe;
 import dev.lockstep.verifier.actor.Subscriber;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.protocol.ReadRequest;
@@ -20,9 +21,10 @@ import java.util.concurrent.TimeoutException;
 final class RequestCoverage {
     private RequestCoverage() {}
 
-    static void waitForEachKind(Findings findings, Duration timeout)
+    static void waitForEachKind(Findings findings, boolean hasJavaClient, Duration timeout)
             throws IOException, InterruptedException, TimeoutException {
-        Map<String, Long> remainingCounts = new TreeMap<>(Maps.toMap(listCountNames(), findings::getCount));
+        Map<String, Long> remainingCounts =
+                new TreeMap<>(Maps.toMap(listCountNames(hasJavaClient), findings::getCount));
         Polling.waitUntil(
                 () -> {
                     remainingCounts.entrySet().removeIf(entry -> findings.getCount(entry.getKey()) > entry.getValue());
@@ -32,7 +34,7 @@ final class RequestCoverage {
                 () -> "requests=%s succeeded on the recovered cluster".formatted(remainingCounts.keySet()));
     }
 
-    private static List<String> listCountNames() {
+    private static List<String> listCountNames(boolean hasJavaClient) {
         List<String> names = new ArrayList<>(List.of(
                 "transactions",
                 "sql_transactions",
@@ -53,6 +55,8 @@ final class RequestCoverage {
         for (Subscriber.Transport transport : Subscriber.Transport.values()) {
             names.add(transport.getCountName());
         }
+        names.add(StreamProbe.getCountName(false));
+        names.add(StreamProbe.getCountName(hasJavaClient));
         return names;
     }
 }

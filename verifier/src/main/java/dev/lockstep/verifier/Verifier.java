@@ -12,10 +12,13 @@ import dev.lockstep.verifier.actor.ReferenceSubscriber;
 import dev.lockstep.verifier.actor.RefusalProbe;
 import dev.lockstep.verifier.actor.SourceWriter;
 import dev.lockstep.verifier.actor.SqlWriter;
+import dev.lockstep.verifier.actor.StreamProbe;
 import dev.lockstep.verifier.actor.Subscriber;
 import dev.lockstep.verifier.actor.ViewDefiner;
 import dev.lockstep.verifier.check.CheckerLoop;
 import dev.lockstep.verifier.check.HistoryChecker;
+import dev.lockstep.verifier.fault.ClusterRestore;
+import dev.lockstep.verifier.fault.Fault;
 import dev.lockstep.verifier.fault.FaultInjector;
 import dev.lockstep.verifier.fault.LocalCluster;
 import dev.lockstep.verifier.history.Findings;
@@ -26,6 +29,7 @@ import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.oracle.PostgresOracle;
 import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.JavaClient;
 import dev.lockstep.verifier.protocol.ReadRequest;
 import dev.lockstep.verifier.workload.Workload;
 import java.io.IOException;
@@ -55,6 +59,7 @@ public final class Verifier {
     private final Workload workload;
     private final PostgresOracle oracle;
     private final Optional<LocalCluster> cluster;
+    private final Optional<JavaClient.Factory> javaClients;
     private final Findings findings;
     private final HistoryChecker checker;
     private final Context context;
@@ -72,7 +77,9 @@ public final class Verifier {
             PostgresOracle oracle,
             List<Gateway> gateways,
             Optional<LocalCluster> cluster,
+            Optional<JavaClient.Factory> javaClients,
             Consumer<String> log) {
+        this.javaClients = javaClients;
         this.settings = settings;
         this.workload = workload;
         this.oracle = oracle;
@@ -120,11 +127,24 @@ public final class Verifier {
         } catch (IOException | TimeoutException failure) {
             findings.addViolation(Promise.RECOVERY, failure.toString());
         }
+        if (settings.faults().contains(Fault.RESTORE) && findings.getViolationCount() == 0) {
+            checkRestore();
+        }
         Report report = createReport();
         if (report.passed()) {
             installer.dropRelations();
         }
         return report;
+    }
+
+    private void checkRestore() throws InterruptedException {
+        try {
+            new ClusterRestore(
+                            cluster.orElseThrow(), findings, context.gateways().getFirst(), javaClients.orElseThrow())
+                    .checkRestore();
+        } catch (IOException | TimeoutException failure) {
+            findings.addViolation(Promise.SINGLE_HISTORY, failure.toString());
+        }
     }
 
     private void loadInitialData() throws IOException, InterruptedException, ExecutionException, TimeoutException {
@@ -164,7 +184,7 @@ public final class Verifier {
             Thread.sleep(
                     Comparators.min(settings.faultGap(), settings.duration().minusNanos(trafficNanos)));
             loop.checkRunning();
-            if (injector != null && !settings.faults().isEmpty()) {
+            if (injector != null && settings.faults().stream().anyMatch(fault -> fault != Fault.RESTORE)) {
                 faultResults.add(injector.injectNextFault());
             }
             trafficNanos = System.nanoTime() - startNanos;
@@ -172,7 +192,7 @@ public final class Verifier {
         if (injector != null) {
             injector.waitUntilHealthy();
         }
-        RequestCoverage.waitForEachKind(findings, settings.recoveryTimeout());
+        RequestCoverage.waitForEachKind(findings, javaClients.isPresent(), settings.recoveryTimeout());
         trafficNanos = System.nanoTime() - startNanos;
     }
 
@@ -190,6 +210,7 @@ public final class Verifier {
             writers.startActor(new SqlWriter(context, workload, createRandom()));
         }
         writers.startActor(new RefusalProbe(context, createRandom()));
+        writers.startActor(new StreamProbe(context, createRandom(), javaClients));
         observers.startActor(new EndpointProbe(context, createRandom()));
         writers.startActor(new ViewDefiner(context, createRandom()));
     }

@@ -2,8 +2,10 @@ package dev.lockstep.cli.verify;
 
 import dev.lockstep.cli.bench.TemporaryCluster;
 import dev.lockstep.cli.options.LocalClusterOptions;
+import dev.lockstep.client.ClientConfiguration;
 import dev.lockstep.verifier.fault.LocalCluster;
 import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.JavaClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -31,6 +33,12 @@ final class TargetOptions {
     private List<URI> sqlUrls = new ArrayList<>();
 
     @Option(
+            names = "--client-url",
+            paramLabel = "URL",
+            description = "To verify the Java client too: lockstep[s]://USER:PASSWORD@HOST:PORT[,HOST:PORT...].")
+    private Optional<String> clientUrl = Optional.empty();
+
+    @Option(
             names = "--ca-file",
             paramLabel = "FILE",
             description = "The certificate authority of gateways that use TLS.")
@@ -52,6 +60,13 @@ final class TargetOptions {
                 ? Optional.of(TemporaryCluster.start(clusterOptions).getDirectory())
                 : dataDirectory;
         return directory.map(path -> new LocalCluster(LocalClusterOptions.getLauncher(), path));
+    }
+
+    Optional<JavaClient.Factory> createClientFactory(Optional<LocalCluster> cluster)
+            throws IOException, InterruptedException {
+        Optional<String> url = cluster.isPresent() ? Optional.of(cluster.get().getClientUrl()) : clientUrl;
+        return url.map(ClientConfiguration::fromUrl)
+                .map(base -> (userName, password) -> new VerifiedJavaClient(base, userName, password));
     }
 
     List<Gateway> openGateways(Optional<LocalCluster> cluster) throws IOException, InterruptedException {

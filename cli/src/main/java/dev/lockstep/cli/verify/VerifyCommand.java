@@ -157,6 +157,7 @@ public final class VerifyCommand implements Callable<Integer> {
                             oracle,
                             target.openGateways(cluster),
                             cluster,
+                            target.createClientFactory(cluster),
                             VerifyCommand::printProgress)
                     .runVerification();
             printReport(report);

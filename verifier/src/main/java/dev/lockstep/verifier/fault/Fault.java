@@ -1,6 +1,6 @@
 package dev.lockstep.verifier.fault;
 
-/** The kinds of fault. Each stays within the documented failure model, and is repaired before the next begins. */
+/** The kinds of fault. Each but the last stays within the documented failure model, and is repaired before the next begins. */
 public enum Fault {
     /** Kills a node of each role in turn. */
     KILL,
@@ -25,7 +25,9 @@ public enum Fault {
     /** Restarts every node, one at a time. */
     ROLLING_RESTART,
     /** Kills all nodes at once. */
-    FULL_RESTART;
+    FULL_RESTART,
+    /** After the traffic: restarts all nodes on earlier copies of their directories, which discards a transaction. */
+    RESTORE;
 
     boolean isPerRole() {
         return this == KILL || this == PAUSE || this == EMPTY_DISK || this == OLD_DISK || this == CORRUPT_DISK;

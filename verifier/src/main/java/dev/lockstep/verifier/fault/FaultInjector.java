@@ -99,6 +99,7 @@ public final class FaultInjector {
             case DURING_RECOVERY -> killDuringRecovery();
             case RESIZE -> resizeCluster();
             case ROLLING_RESTART -> restartEachNode();
+            case RESTORE -> throw new IllegalArgumentException("fault=RESTORE cannot run during the traffic");
             case FULL_RESTART -> nodeFaults.injectFault(Fault.KILL, status.getNodes());
         }
     }
@@ -135,6 +136,7 @@ public final class FaultInjector {
                     .limit(fault.isPerRole() || fault == Fault.DOUBLE ? Node.Role.values().length : 1)
                     .forEach(role -> steps.add(new Step(fault, role)));
         }
+        steps.removeIf(step -> step.fault() == Fault.RESTORE);
         Collections.shuffle(steps, random);
     }
 

@@ -92,6 +92,14 @@ public final class LocalCluster {
                 .toList();
     }
 
+    /** Returns the Java client's URL of all gateways. */
+    public String getClientUrl() throws IOException, InterruptedException {
+        return getStatus().getActiveNodes(Node.Role.GATEWAY).stream()
+                .map(node -> node.fields().path("client_url").asText())
+                .reduce((joined, url) -> joined + "," + url.substring(url.indexOf('@') + 1))
+                .orElseThrow();
+    }
+
     Status getStatus() throws IOException, InterruptedException {
         return new Status(new ObjectMapper()
                 .readTree(runClusterCommand(COMMAND_TIMEOUT, "status", "--json")

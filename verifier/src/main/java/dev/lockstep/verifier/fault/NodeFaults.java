@@ -71,9 +71,7 @@ final class NodeFaults {
         for (Node node : nodes) {
             LocalCluster.sendSignal("STOP", node);
             try {
-                if (Files.exists(node.getDataDirectory())) {
-                    LocalCluster.copyDirectory(node.getDataDirectory(), getCopyPath(node));
-                }
+                saveDirectory(node);
             } finally {
                 LocalCluster.sendSignal("CONT", node);
             }
@@ -81,7 +79,13 @@ final class NodeFaults {
         Thread.sleep(nodes.isEmpty() ? 0 : random.nextInt(MAX_COPY_AGE_MILLIS / 4, MAX_COPY_AGE_MILLIS));
     }
 
-    private static void replaceDirectory(Node node) throws IOException {
+    static void saveDirectory(Node node) throws IOException, InterruptedException {
+        if (Files.exists(node.getDataDirectory())) {
+            LocalCluster.copyDirectory(node.getDataDirectory(), getCopyPath(node));
+        }
+    }
+
+    static void replaceDirectory(Node node) throws IOException {
         if (Files.exists(node.getDataDirectory())) {
             MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -18,6 +18,8 @@ public enum Promise {
     READ_TIMESTAMPS,
     /** A feed has each timestamp's consolidated delta once and in order, or ends with the documented error. */
     EXACTLY_ONCE_FEEDS,
+    /** After a restore, the cursors, timestamps and Java clients of the discarded history are refused. */
+    SINGLE_HISTORY,
     /** Acknowledged transactions are visible within the configured latency. */
     FRESHNESS,
     /** Missing and wrong credentials are refused. */

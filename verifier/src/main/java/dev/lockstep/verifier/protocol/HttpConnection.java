@@ -158,7 +158,7 @@ public final class HttpConnection implements ReadConnection {
         client.shutdownNow();
     }
 
-    private CompletableFuture<SubmitReply> submitBody(String producer, long sequence, HttpRequest.BodyPublisher body) {
+    CompletableFuture<SubmitReply> submitBody(String producer, long sequence, HttpRequest.BodyPublisher body) {
         HttpRequest request = createRequest("/v1/transactions?producer=%s&sequence=%d".formatted(producer, sequence))
                 .timeout(SUBMIT_TIMEOUT)
                 .POST(body)
