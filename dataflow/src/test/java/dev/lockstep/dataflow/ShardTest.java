@@ -146,6 +146,18 @@ final class ShardTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1024, true", "16, 1024, true", "1, 1025, false", "32, 1025, false"})
+    void activatesSmallViewAtOnceWhateverTheShardCount(int shardCount, int rowCount, boolean isActive) {
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, shardCount), random, new TestSupervisor())) {
+            insertRows(FACTS, 0, rowCount, id -> id);
+            step(engine, createPlan());
+            assertThat(step(engine, createPlan(ShardTest::addSum)))
+                    .allMatch(output -> (output.activeCatalogVersion() == catalog.getVersion()) == isActive);
+        }
+    }
+
     @Test
     void backfillReportsProgressAndDroppingFreesState() {
         ShardConfiguration configuration = ShardConfiguration.of(0, 2).withBackfillRowsPerStep(1_500);

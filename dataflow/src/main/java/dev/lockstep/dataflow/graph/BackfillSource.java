@@ -42,7 +42,7 @@ abstract class BackfillSource {
 
     /** Chooses this timestamp's range, and returns whether it is the last. */
     final boolean planRange(int rowCount) {
-        if (cursor != DONE && rowCount > 0) {
+        if (!isPlannedToEnd()) {
             long end = getRangeEnd(cursor, rowCount);
             nextCursor = end >= getPositionLimit() ? DONE : end;
         }

@@ -145,10 +145,11 @@ final class Rescaler {
 
     private boolean canTakeOver(Topology topology, Layout pending) {
         long sealedTimestamp = topology.getSeal().timestamp();
-        if (sealedTimestamp <= topology.checkpoint().timestamp() || findChecksum(pending, sealedTimestamp) != null) {
+        if (findChecksum(pending, sealedTimestamp) != null) {
             verifiedGeneration = pending.generation();
         }
-        return verifiedGeneration == pending.generation()
+        return (verifiedGeneration == pending.generation()
+                        || sealedTimestamp <= topology.checkpoint().timestamp())
                 && pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker));
     }
 
