@@ -14,6 +14,9 @@ import java.util.function.IntSupplier;
  * timestamp waits until they are ready for it, so input collects into larger timestamps and not into a queue.
  * While the workers stall, input is still saved, up to a bounded backlog; after that it waits, and the clients
  * refuse new submissions.
+ *
+ * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
+ * only such input waits, a fraction of the interval suffices.
  */
 final class Pacer {
     /** No timestamp is due until work arrives or the workers advance. */
@@ -30,6 +33,7 @@ final class Pacer {
     private static final long MAX_CATCH_UP_STEP_MILLIS = 60_000;
     private static final int CATCH_UP_DIVISOR = 16;
     private static final int SLACK_INTERVAL_FACTOR = 3;
+    private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
 
     private final Clock clock;
@@ -113,8 +117,10 @@ final class Pacer {
     }
 
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
-    long getDueMillis(boolean hasWork, boolean isCatchingUp) {
-        long minIntervalMillis = isLeavingSlack && !isCatchingUp ? getSlackIntervalMillis() : intervalMillis;
+    long getDueMillis(boolean hasWork, boolean isSynchronous, boolean isCatchingUp) {
+        long inputIntervalMillis =
+                isSynchronous ? Math.ceilDiv(intervalMillis, SYNCHRONOUS_INTERVAL_DIVISOR) : intervalMillis;
+        long minIntervalMillis = isLeavingSlack && !isCatchingUp ? getSlackIntervalMillis() : inputIntervalMillis;
         long dueMillis =
                 lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
         if (backlogBytesByTimestamp.isEmpty()) {

@@ -62,6 +62,15 @@ final class SubmissionQueue {
         return sessions.values().stream().anyMatch(this::isReady);
     }
 
+    /** Returns whether input waits, and all of it is single transactions without a producer, such as SQL commits. */
+    boolean hasOnlySynchronousInput() {
+        return !sessions.isEmpty()
+                && sessions.values().stream()
+                        .flatMap(session -> session.values().stream())
+                        .flatMap(pending -> pending.submission().entries().stream())
+                        .allMatch(entry -> entry.producer() == null && entry.transactionCount() == 1);
+    }
+
     /** Selects ready submissions from the sessions in turn, until they reach {@code maxBytes} of input. */
     List<Submission> selectSubmissions(long maxBytes) {
         Deque<Submission> heads = sessions.values().stream()

@@ -141,7 +141,10 @@ public final class TimestampIssuer {
         }
         long dueMillis = isPaused && !hasWork
                 ? Pacer.NEVER
-                : pacer.getDueMillis(hasWork, Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+                : pacer.getDueMillis(
+                        hasWork,
+                        isAdmitting && submissions.hasOnlySynchronousInput(),
+                        Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
         long wakeMillis = Longs.min(
                 dueMillis,
                 pauses.getWakeMillis(),
