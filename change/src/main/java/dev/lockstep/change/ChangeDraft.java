@@ -1,16 +1,21 @@
 package dev.lockstep.change;
 
+import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Values;
-import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +44,11 @@ public final class ChangeDraft {
     private final long[] columnWords;
     private final long[] changeWords;
     private final Map<List<Role>, Template> updateTemplates = new HashMap<>();
+    private final Supplier<List<Expression>> defaults;
+    private final @Nullable Evaluator[] defaultEvaluators;
+    private final BitSet timeDependentDefaults = new BitSet();
+    private final BitSet deferredColumns = new BitSet();
+    private BitSet insertDeferredColumns = new BitSet();
     private @Nullable Template lastUpdate;
     private @Nullable Template insert;
     private @Nullable Template delete;
@@ -46,13 +56,21 @@ public final class ChangeDraft {
     private record Template(
             ChangeShape shape, int[] wordColumns, @Nullable Role[] roles) {}
 
+    /** Creates a draft of a table whose columns default to NULL. */
     public ChangeDraft(TableDefinition table, ChangeSegmentBuilder builder) {
+        this(table, () -> TargetTable.of(table).defaults(), builder);
+    }
+
+    /** {@code defaults} gives each column's default, and is asked only once an insert omits a column. */
+    public ChangeDraft(TableDefinition table, Supplier<List<Expression>> defaults, ChangeSegmentBuilder builder) {
+        this.defaults = defaults;
         this.table = table;
         this.builder = builder;
         int columnCount = table.columns().size();
         checkers = new ValueChecker[columnCount];
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
         roles = new Role[columnCount];
+        defaultEvaluators = new Evaluator[columnCount];
         columnWords = new long[columnCount];
         changeWords = new long[columnCount];
     }
@@ -89,17 +107,20 @@ public final class ChangeDraft {
         return putWord(role, column, word);
     }
 
-    /** Adds an insert. Omitted columns are NULL. */
+    /** Adds an insert. Omitted columns get their defaults. */
     public void appendInsert() {
-        if (insert == null) {
-            insert = createTemplate(ChangeShape.forInsert(table));
-        }
+        deferredColumns.clear();
         for (int column = 0; column < roles.length; column++) {
             if (roles[column] == null) {
-                putWord(Role.VALUE, column, Words.NULL);
+                putDefault(column);
             } else if (roles[column] != Role.VALUE) {
                 throw createError(ErrorCode.INVALID_REQUEST, column, "must be a value of the row in an insert");
             }
+        }
+        if (insert == null || !deferredColumns.equals(insertDeferredColumns)) {
+            insert = createTemplate(ChangeShape.forInsertWithDefaults(
+                    table, deferredColumns.stream().boxed().toList()));
+            insertDeferredColumns = (BitSet) deferredColumns.clone();
         }
         append(insert);
     }
@@ -135,6 +156,27 @@ public final class ChangeDraft {
     /** Forgets the columns that were put. It must follow an error before the draft is used again. */
     public void clear() {
         Arrays.fill(roles, null);
+    }
+
+    /** Leaves a default that uses {@code now()} to the workers, and puts a constant, so that a retry has the same content. */
+    private void putDefault(int column) {
+        Evaluator evaluator = defaultEvaluators[column];
+        if (evaluator == null) {
+            Expression value = defaults.get().get(column);
+            timeDependentDefaults.set(column, Expressions.containsNow(value));
+            evaluator = Evaluator.create(Expressions.bindNow(value, 0), builder.getPool());
+            defaultEvaluators[column] = evaluator;
+        }
+        if (timeDependentDefaults.get(column)) {
+            if (table.primaryKey().contains(column)) {
+                throw createError(
+                        ErrorCode.INVALID_REQUEST,
+                        column,
+                        "must be given: it is in the primary key, and its default uses now()");
+            }
+            deferredColumns.set(column);
+        }
+        putWord(Role.VALUE, column, evaluator.evaluate(columnWords));
     }
 
     private void append(Template template) {

@@ -61,6 +61,11 @@ public final class ChangeShape {
         return create(ChangeKind.INSERT, table, List.of(), List.of(), NO_RULE);
     }
 
+    /** The workers replace the words of {@code defaultColumns} by their defaults, with the commit timestamp as {@code now()}. */
+    static ChangeShape forInsertWithDefaults(TableDefinition table, List<Integer> defaultColumns) {
+        return create(ChangeKind.INSERT, table, defaultColumns, List.of(), NO_RULE);
+    }
+
     /** The words are the primary key in key order, then the values of {@code setColumns}, then the amounts to add. */
     public static ChangeShape forUpdate(TableDefinition table, List<Integer> setColumns, List<Integer> addColumns) {
         return create(ChangeKind.UPDATE, table, setColumns, addColumns, NO_RULE);
@@ -123,6 +128,7 @@ public final class ChangeShape {
         return wordCount;
     }
 
+    /** Returns the columns that an update sets, or those whose defaults the workers compute for an insert. */
     public List<Integer> getSetColumns() {
         return setColumns;
     }
@@ -189,7 +195,7 @@ public final class ChangeShape {
             throw LockstepException.format(
                     ErrorCode.INVALID_REQUEST, "%s needs a primary key, but table \"%s\" has none", kind, table.name());
         }
-        List<Integer> sets = kind == ChangeKind.UPDATE ? setColumns : List.of();
+        List<Integer> sets = kind == ChangeKind.UPDATE || kind == ChangeKind.INSERT ? setColumns : List.of();
         List<Integer> adds = kind == ChangeKind.UPDATE ? addColumns : List.of();
         checkAssignedColumns(table, concatenate(sets, adds));
         adds.forEach(column -> ValueChecker.checkAddable(table, column));

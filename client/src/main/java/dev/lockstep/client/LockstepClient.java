@@ -2,13 +2,20 @@ package dev.lockstep.client;
 
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ExpressionCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -35,6 +42,7 @@ public final class LockstepClient implements AutoCloseable {
     private final Connector connector;
     private final RequestChannels requests;
     private final Duration requestTimeout;
+    private final Map<TableDefinition, byte[]> defaultsByTable = Collections.synchronizedMap(new WeakHashMap<>());
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(
@@ -90,9 +98,9 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped. */
     public TableDefinition getTable(String tableName) {
-        RequestChannel.Reply reply =
-                awaitResult(requests.sendRead(id -> new Message.DescribeTable(id, tableName), requestTimeout));
-        return ((Message.TableDescription) reply.message()).table();
+        Message.TableDescription description = describeTable(tableName);
+        defaultsByTable.put(description.table(), description.defaults());
+        return description.table();
     }
 
     /** Returns the sequence number of a producer's last applied transaction, or 0. */
@@ -127,8 +135,31 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     private Producer startProducer(String producerId, long firstSequence, boolean isReplaying) {
-        return new Producer(new ProducerChannel(
-                connector, producerId, firstSequence, isReplaying, connector.getHistory()::recordTimestamp));
+        return new Producer(
+                new ProducerChannel(
+                        connector, producerId, firstSequence, isReplaying, connector.getHistory()::recordTimestamp),
+                this::getDefaults);
+    }
+
+    private Message.TableDescription describeTable(String tableName) {
+        return (Message.TableDescription)
+                awaitResult(requests.sendRead(id -> new Message.DescribeTable(id, tableName), requestTimeout))
+                        .message();
+    }
+
+    /** Returns the column defaults, and fetches them if {@code table} is from another client. */
+    private List<Expression> getDefaults(TableDefinition table) {
+        byte[] defaults = defaultsByTable.get(table);
+        if (defaults == null) {
+            Message.TableDescription description = describeTable(table.name());
+            if (!description.table().equals(table)) {
+                throw LockstepException.format(
+                        ErrorCode.UNDEFINED_TABLE, "table \"%s\" with id=%d was dropped", table.name(), table.id());
+            }
+            defaults = description.defaults();
+            defaultsByTable.put(table, defaults);
+        }
+        return new ByteReader(defaults).readList(ExpressionCodec::read);
     }
 
     private QueryResult toQueryResult(RequestChannel.Reply reply) {
@@ -138,7 +169,8 @@ public final class LockstepClient implements AutoCloseable {
                 end.timestamp(),
                 IntStream.range(0, end.schemas().size())
                         .mapToObj(index -> new Rows(end.schemas().get(index), index, reply.pages()))
-                        .toList());
+                        .toList(),
+                end.rowCounts());
     }
 
     static <T> T awaitResult(CompletableFuture<T> future) {

@@ -10,6 +10,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Producer implements AutoCloseable {
     private static final long LOCK_RETRY_MICROS = 1000;
 
     private final ProducerChannel channel;
+    private final Function<TableDefinition, List<Expression>> defaultsByTable;
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
@@ -51,7 +54,8 @@ public final class Producer implements AutoCloseable {
 
     private volatile @Nullable CompletableFuture<Commit> firstUnsentCommit;
 
-    Producer(ProducerChannel channel) {
+    Producer(ProducerChannel channel, Function<TableDefinition, List<Expression>> defaultsByTable) {
+        this.defaultsByTable = defaultsByTable;
         this.channel = channel;
         channel.getEnd().thenAccept(this::failUnsentCommits);
     }
@@ -105,7 +109,7 @@ public final class Producer implements AutoCloseable {
     ChangeDraft getDraft(TableDefinition table) {
         ChangeDraft draft = draftsByTableId.get(table.id());
         if (draft == null) {
-            draft = new ChangeDraft(table, builder);
+            draft = new ChangeDraft(table, () -> defaultsByTable.apply(table), builder);
             draftsByTableId.put(table.id(), draft);
             channel.declareTable(table);
         } else if (draft.getTable() != table && !draft.getTable().equals(table)) {

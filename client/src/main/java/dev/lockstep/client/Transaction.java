@@ -30,7 +30,7 @@ public final class Transaction implements AutoCloseable {
         this.producer = producer;
     }
 
-    /** Inserts a row, replacing the one with the same primary key. Columns that are not set are NULL. */
+    /** Inserts a row, replacing the one with the same primary key. Columns that are not set get their defaults. */
     public Transaction insert(TableDefinition table) {
         return startChange(ChangeKind.INSERT, table);
     }

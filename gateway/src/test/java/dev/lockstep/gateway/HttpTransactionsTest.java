@@ -68,6 +68,21 @@ class HttpTransactionsTest {
     }
 
     @Test
+    void repeatsTheReplyToAnInsertWhoseDefaultUsesNow() {
+        cluster.administrator.execute(
+                "CREATE TABLE %s_events (id bigint, at timestamptz DEFAULT now())".formatted(table));
+        String line = "{'changes':[{'op':'insert','table':'%s_events','row':{'id':1}}]}".formatted(table);
+
+        assertThat(first.post(producerPath + 1, line).body())
+                .contains("index")
+                .isEqualTo(second.post(producerPath + 1, line).body());
+        assertThat(first.post("/v1/sql", "{'sql':'DELETE FROM %s_events WHERE at IS NOT NULL'}".formatted(table))
+                        .getJson()
+                        .get("row_counts"))
+                .hasToString("[1]");
+    }
+
+    @Test
     void endsTheReplyAtTheFirstInvalidLine() {
         Reply reply = first.post(producerPath + 1, createTransaction(1), createAdd("'many'"), createAdd("5"));
 

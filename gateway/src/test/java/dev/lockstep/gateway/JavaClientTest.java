@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +85,38 @@ class JavaClientTest {
         assertThat(client.query("SELECT * FROM " + tableName).toList())
                 .containsExactly(List.of(1L, new BigDecimal("3.50"), "changed"));
         assertThat(client.getLastSequence(tableName)).isEqualTo(2);
+    }
+
+    @Test
+    void givesOmittedColumnsTheirDefaults() {
+        String name = tableName + "_orders";
+        client.execute(
+                "CREATE TABLE %s (id bigint, status text DEFAULT 'not settled', at timestamptz NOT NULL DEFAULT now())"
+                        .formatted(name));
+        try (Producer producer = client.createProducer(name)) {
+            Commit commit = producer.beginTransaction()
+                    .insert(client.getTable(name))
+                    .commit()
+                    .join();
+
+            assertThat(client.query("SELECT * FROM " + name).getRow(0))
+                    .containsExactly(null, "not settled", Instant.ofEpochMilli(commit.timestamp()));
+        }
+    }
+
+    @Test
+    void letsExactlyOneOfConcurrentInsertsCountItsRow() {
+        String script =
+                "INSERT INTO %s VALUES (1, 0) ON CONFLICT DO NOTHING; UPDATE %1$s SET balance = balance + 1 WHERE balance < 7"
+                        .formatted(tableName);
+        List<List<Long>> rowCounts = IntStream.range(0, 40)
+                .parallel()
+                .mapToObj(_ -> client.execute(script).rowCounts())
+                .toList();
+
+        assertThat(rowCounts).filteredOn(counts -> counts.getFirst() == 1).containsExactly(List.of(1L, 1L));
+        assertThat(rowCounts).filteredOn(counts -> counts.getLast() == 1).hasSize(7);
+        assertThat(queryTotal()).containsExactly(1L, new BigDecimal("7.00"));
     }
 
     @Test

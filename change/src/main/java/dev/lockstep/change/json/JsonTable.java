@@ -12,16 +12,10 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
-import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.text.TextInput;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Converts the JSON values of one table's columns and puts them into a {@link ChangeDraft}. */
 final class JsonTable {
@@ -30,33 +24,27 @@ final class JsonTable {
     final ChangeDraft draft;
 
     private final TableDefinition table;
-    private final List<Expression> defaults;
+
     private final ValuePool pool;
     private final DataType[] types;
     private final Map<String, Integer> indexesByName = new HashMap<>();
-    private final int[] defaultedColumns;
-    private final BitSet givenColumns = new BitSet();
+
     private byte[] asciiScratch = new byte[64];
 
     JsonTable(TargetTable target, ChangeSegmentBuilder builder) {
         this.table = target.definition();
-        this.defaults = target.defaults();
-        this.draft = new ChangeDraft(table, builder);
+
+        this.draft = new ChangeDraft(table, target::defaults, builder);
         this.pool = builder.getPool();
         this.types = table.columns().stream().map(Column::type).toArray(DataType[]::new);
         for (int index = 0; index < types.length; index++) {
             indexesByName.put(table.columns().get(index).name().intern(), index);
         }
-        this.defaultedColumns = IntStream.range(0, types.length)
-                .filter(index ->
-                        !(defaults.get(index) instanceof Expression.Literal literal && literal.value() == null))
-                .toArray();
     }
 
     /** Starts a change, forgetting any that a failure left unfinished. */
     void clear() {
         draft.clear();
-        givenColumns.clear();
     }
 
     /** Matches a name exactly, or else in lower case, as SQL folds an unquoted name. */
@@ -81,25 +69,6 @@ final class JsonTable {
                     cause.getMessage());
         }
         draft.putWord(role, column, word);
-        givenColumns.set(column);
-    }
-
-    /** Gives the omitted columns of an insert their defaults. */
-    void putDefaults() {
-        for (int column : defaultedColumns) {
-            Expression value = defaults.get(column);
-            if (givenColumns.get(column)) {
-                continue;
-            }
-            if (Expressions.containsNow(value)) {
-                throw LockstepException.format(
-                        ErrorCode.INVALID_REQUEST,
-                        "column \"%s\" of table \"%s\" must be given: its default uses now(), so a retry could not repeat it",
-                        table.columns().get(column).name(),
-                        table.name());
-            }
-            draft.putWord(ChangeDraft.Role.VALUE, column, Evaluator.evaluateConstant(value, pool));
-        }
     }
 
     private long convertValue(

@@ -123,7 +123,6 @@ public final class JsonTransactionReader {
 
     private static void appendChange(String operation, JsonTable table, boolean hasRow, boolean hasUpdate) {
         if (operation.equalsIgnoreCase("insert") && hasRow && !hasUpdate) {
-            table.putDefaults();
             table.draft.appendInsert();
         } else if (operation.equalsIgnoreCase("update") && !hasRow) {
             table.draft.appendUpdate();

@@ -44,7 +44,9 @@ public sealed interface Message {
 
     record DescribeTable(long requestId, String tableName) implements Message {}
 
-    record TableDescription(long requestId, TableDefinition table) implements Message {}
+    /** {@code defaults} is the encoded list of the columns' default expressions. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record TableDescription(long requestId, TableDefinition table, byte[] defaults) implements Message {}
 
     record GetProducer(long requestId, String producerId) implements Message {}
 
@@ -69,7 +71,16 @@ public sealed interface Message {
     record ResultPage(long requestId, EncodedRows rows) implements Message {}
 
     /** Gateway: ends a {@link Query} or {@link Execute} with the columns of each result. */
-    record ResultEnd(long requestId, long timestamp, List<List<Column>> schemas) implements Message {}
+    record ResultEnd(long requestId, long timestamp, List<List<Column>> schemas, List<Long> rowCounts)
+            implements Message {
+        public ResultEnd(long requestId, long timestamp, List<List<Column>> schemas) {
+            this(requestId, timestamp, schemas, List.of());
+        }
+
+        public ResultEnd withRowCounts(List<Long> newRowCounts) {
+            return new ResultEnd(requestId, timestamp, schemas, newRowCounts);
+        }
+    }
 
     /**
      * Client: numbers the transactions that follow from firstSequence.

@@ -124,8 +124,11 @@ public final class MessageCodec {
         registerType(
                 11,
                 TableDescription.class,
-                (message, out) -> message.table().writeTo(out.writeVarint(message.requestId())),
-                in -> new TableDescription(in.readVarint(), TableDefinition.readFrom(in)));
+                (message, out) -> {
+                    message.table().writeTo(out.writeVarint(message.requestId()));
+                    out.writeBytes(message.defaults());
+                },
+                in -> new TableDescription(in.readVarint(), TableDefinition.readFrom(in), in.readBytes()));
         registerType(
                 12,
                 GetProducer.class,
@@ -155,9 +158,14 @@ public final class MessageCodec {
         registerType(
                 17,
                 ResultEnd.class,
-                (message, out) -> writeSchemas(
-                        message.schemas(), out.writeVarint(message.requestId()).writeVarint(message.timestamp())),
-                in -> new ResultEnd(in.readVarint(), in.readVarint(), readSchemas(in)));
+                (message, out) -> {
+                    writeSchemas(
+                            message.schemas(),
+                            out.writeVarint(message.requestId()).writeVarint(message.timestamp()));
+                    out.writeList(message.rowCounts(), (count, _) -> out.writeVarint(count));
+                },
+                in -> new ResultEnd(
+                        in.readVarint(), in.readVarint(), readSchemas(in), in.readList(ByteReader::readVarint)));
     }
 
     private static void registerProducerTypes() {

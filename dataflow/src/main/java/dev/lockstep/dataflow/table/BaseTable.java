@@ -1,9 +1,19 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.state.StateStore;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +27,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     final StateStore store;
 
     private final TableDefinition definition;
+    private List<Expression> defaults = List.of();
     private @Nullable TableRetention retention;
 
     /** Derived from the rows when it is first needed, so it is not part of a checkpoint. */
@@ -58,7 +69,23 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     abstract void drop();
 
-    final void setRetention(@Nullable TableRetention newRetention) {
+    /** Computes the defaults that a group of inserts has left to the workers, with {@code timestamp} as {@code now()}. */
+    final void fillDefaults(ChangeList.Group inserts, long timestamp, ValuePool pool) {
+        for (int column : inserts.shape().getSetColumns()) {
+            long word = Evaluator.evaluateConstant(Expressions.bindNow(defaults.get(column), timestamp), pool);
+            boolean violatesNotNull =
+                    word == Words.NULL && !definition.columns().get(column).nullable();
+            Arrays.fill(
+                    inserts.words().getColumn(column),
+                    0,
+                    inserts.words().getRowCount(),
+                    violatesNotNull ? Words.fromError(ErrorCode.NOT_NULL_VIOLATION) : word);
+        }
+    }
+
+    final void setCatalogTable(CatalogTable table) {
+        defaults = table.defaults();
+        TableRetention newRetention = table.retention();
         if (!Objects.equals(retention, newRetention)) {
             retention = newRetention;
             discardExpiryQueue();

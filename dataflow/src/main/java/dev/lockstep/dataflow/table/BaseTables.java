@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.table;
 
 import com.google.common.collect.Iterables;
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.StatementChanges;
@@ -90,7 +91,7 @@ public final class BaseTables {
             for (CatalogTable table : catalog.getTables()) {
                 droppedIds.remove(table.id());
                 tables.computeIfAbsent(table.id(), _ -> createTable(table.definition()))
-                        .setRetention(table.retention());
+                        .setCatalogTable(table);
             }
         }
         for (int tableId : droppedIds) {
@@ -271,6 +272,12 @@ public final class BaseTables {
      * transaction often lead to the same rows of a join, which are then still cached.
      */
     private void applyPending(ApplyContext context) {
+        for (ChangeList.Group group : pending.getGroups()) {
+            BaseTable table = tables.get(group.shape().getTableId());
+            if (table != null && group.shape().getKind() == ChangeKind.INSERT) {
+                table.fillDefaults(group, context.timestamp(), pool);
+            }
+        }
         Map<Integer, TableChanges> changesByTable = new TreeMap<>();
         TableChanges[] changesByGroup = pending.getGroups().stream()
                 .map(group ->

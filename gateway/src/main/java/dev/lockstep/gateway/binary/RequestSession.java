@@ -9,12 +9,15 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.ExpressionCodec;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.gateway.ingest.ValidSegment;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
@@ -58,23 +61,8 @@ final class RequestSession {
             case Message.Query query -> startQuery(query);
             case Message.Cancel cancel ->
                 Optional.ofNullable(runningSessions.get(cancel.requestId())).ifPresent(SqlSession::cancelAll);
-            case Message.Execute execute ->
-                replyWhenDone(
-                        execute.requestId(),
-                        () -> startSession(
-                                execute.requestId(),
-                                List.of(execute.sql()),
-                                (session, handler) ->
-                                        ConnectionContext.executeScript(session, execute.sql(), handler)));
-            case Message.DescribeTable describe ->
-                startRequest(
-                        describe.requestId(),
-                        () -> new Message.TableDescription(
-                                describe.requestId(),
-                                ValidSegment.getWritableTable(
-                                        gateway.fetchCatalog().join(),
-                                        connection.getUserName(),
-                                        describe.tableName())));
+            case Message.Execute execute -> replyWhenDone(execute.requestId(), () -> startScript(execute));
+            case Message.DescribeTable describe -> startRequest(describe.requestId(), () -> describeTable(describe));
             case Message.GetProducer get ->
                 startRequest(
                         get.requestId(),
@@ -174,6 +162,27 @@ final class RequestSession {
                             reservation.close();
                         },
                         connection.channel.eventLoop());
+    }
+
+    private Message describeTable(Message.DescribeTable request) {
+        Catalog catalog = gateway.fetchCatalog().join();
+        TableDefinition table = ValidSegment.getWritableTable(catalog, connection.getUserName(), request.tableName());
+        return new Message.TableDescription(
+                request.requestId(),
+                table,
+                new ByteWriter()
+                        .writeList(catalog.getTable(table.id()).defaults(), ExpressionCodec::write)
+                        .toByteArray());
+    }
+
+    private CompletableFuture<Message> startScript(Message.Execute execute) {
+        List<Long> rowCounts = new ArrayList<>();
+        return startSession(
+                        execute.requestId(),
+                        List.of(execute.sql()),
+                        (session, handler) ->
+                                ConnectionContext.executeScript(session, execute.sql(), handler, rowCounts))
+                .thenApply(end -> ((Message.ResultEnd) end).withRowCounts(rowCounts));
     }
 
     private Message runSession(

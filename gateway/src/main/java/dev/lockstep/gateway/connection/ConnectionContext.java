@@ -10,6 +10,7 @@ import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.budget.QueryResources;
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -53,9 +54,10 @@ public record ConnectionContext(Gateway gateway, Semaphore requestPermits, Atomi
         return waiter.runStatement(statement);
     }
 
-    /** Runs a script, and returns the timestamp at which it committed or read. */
-    public static long executeScript(SqlSession session, String sql, Consumer<StatementResult.Rows> handler) {
-        session.executeScript(sql, handler);
+    /** Runs a script, adds its row counts to {@code rowCounts}, and returns the timestamp at which it committed or read. */
+    public static long executeScript(
+            SqlSession session, String sql, Consumer<StatementResult.Rows> handler, List<Long> rowCounts) {
+        rowCounts.addAll(session.executeScript(sql, handler));
         if (session.getTransactionStatus() != TransactionStatus.IDLE) {
             throw new LockstepException(
                     ErrorCode.INVALID_REQUEST,

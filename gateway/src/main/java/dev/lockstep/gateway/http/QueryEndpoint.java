@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import com.google.common.base.Joiner;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
@@ -18,6 +19,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -49,7 +51,11 @@ record QueryEndpoint(ConnectionContext context) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"queries\" must be an array of strings");
         }
         ReadOptions options = getReadOptions(request, exchange.seenTimestamp.get());
-        runSession(exchange, principal, (session, handler) -> session.executeQueries(queries, options, handler));
+        runSession(
+                exchange,
+                principal,
+                List.of(),
+                (session, handler) -> session.executeQueries(queries, options, handler));
     }
 
     void runScript(HttpExchange exchange, Principal principal) throws IOException {
@@ -65,7 +71,12 @@ record QueryEndpoint(ConnectionContext context) {
         if (sql == null) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"sql\" must be a string");
         }
-        runSession(exchange, principal, (session, handler) -> ConnectionContext.executeScript(session, sql, handler));
+        List<Long> rowCounts = new ArrayList<>();
+        runSession(
+                exchange,
+                principal,
+                rowCounts,
+                (session, handler) -> ConnectionContext.executeScript(session, sql, handler, rowCounts));
     }
 
     private static ReadOptions getReadOptions(QueryRequest request, long seenTimestamp) {
@@ -81,9 +92,11 @@ record QueryEndpoint(ConnectionContext context) {
                 .withRequestedMinTimestamp(minTimestamp);
     }
 
+    /** {@code statements} may fill {@code rowCounts}. */
     private void runSession(
             HttpExchange exchange,
             Principal principal,
+            List<Long> rowCounts,
             ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
         ResultWriter results = new ResultWriter(exchange);
         SqlSession session = new SqlSession(context.gateway(), principal.userName());
@@ -94,7 +107,7 @@ record QueryEndpoint(ConnectionContext context) {
         try {
             long timestamp = statements.applyAsLong(session, results::writeResult);
             exchange.seenTimestamp.accumulate(timestamp);
-            results.finishResponse(timestamp);
+            results.finishResponse(timestamp, rowCounts);
         } finally {
             exchange.channel.closeFuture().removeListener(canceller);
             context.requestPermits().release();
@@ -132,8 +145,11 @@ record QueryEndpoint(ConnectionContext context) {
             JsonSupport.writeAscii("]}", writer);
         }
 
-        void finishResponse(long timestamp) {
-            JsonSupport.writeAscii("],\"timestamp\":" + timestamp + "}\n", writer);
+        void finishResponse(long timestamp, List<Long> rowCounts) {
+            String counts = rowCounts.isEmpty()
+                    ? ""
+                    : ",\"row_counts\":[" + Joiner.on(',').join(rowCounts) + "]";
+            JsonSupport.writeAscii("]" + counts + ",\"timestamp\":" + timestamp + "}\n", writer);
             if (exchange.isResponseStarted()) {
                 sendChunk();
                 exchange.channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
