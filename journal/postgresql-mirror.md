@@ -39,6 +39,9 @@ hash matches. That kept 0.1.0's stored values, and works for enum labels too. A 
 | A column's catalog row has the same transaction and command id as that of `ctid` | It was created as a partition, since `ATTACH` updates every column's row. |
 | The row at `(0,1)` came from a streamed transaction after the attachment | Covers `ATTACH` followed at once by an insert. |
 
+`VACUUM FULL` and `TRUNCATE` of a partition both replace its file, and `reltuples` tells them apart only until the next `ANALYZE`. A
+row from before the last check proves that nothing was truncated. An empty partition has none, so the source remembers which are empty.
+
 `INHERITS` children are refused rather than merged. Keys are not unique across them, and `TRUNCATE` of one child names no rows.
 
 ## A restored upstream

@@ -141,8 +141,9 @@ public final class SourceState {
      * tables are unavailable and every attempt fails in the same way until an operator decides.
      */
     public ConnectorException saveGap(String cause) {
-        String message = "%s; to continue, run ALTER SOURCE %s RESNAPSHOT%s"
-                .formatted(cause, SqlText.quoteIdentifier(source.name()), source.isMirror() ? "" : " or ACCEPT GAP");
+        String message = "%s; to continue, run ALTER SOURCE %s %s"
+                .formatted(
+                        cause, SqlText.quoteIdentifier(source.name()), source.isMirror() ? "RESNAPSHOT" : "ACCEPT GAP");
         writer.rollBackTransaction();
         hideTables(message, false);
         writer.commitTransaction(GAP_REVISION, source.getRevision(Request.RETRY));

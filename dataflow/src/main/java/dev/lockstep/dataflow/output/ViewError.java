@@ -54,6 +54,9 @@ public record ViewError(
 
     /** Returns the text that clients see. */
     public String getMessage() {
+        if (code == ErrorCode.SOURCE_UNAVAILABLE) {
+            return "its source is loading or has missed changes; see lockstep.unavailable_tables";
+        }
         if (failure == null) {
             return code.getDescription();
         }

@@ -7,11 +7,13 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.postgres.source.Positions.TableValue;
+import dev.lockstep.connectors.postgres.source.SourceTable.Partition;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +39,8 @@ final class CatalogVerifier {
 
     private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(1);
 
-    /** How long the stream may take to deliver the first row of an attached partition. */
-    private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(1);
+    /** How long the stream may take to deliver what shows a change of partitions to be harmless. */
+    private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(2);
 
     private final PostgresDatabase database;
     private final Connection connection;
@@ -49,6 +52,11 @@ final class CatalogVerifier {
 
     private final SetMultimap<String, Relation> relationsByTableName = HashMultimap.create();
 
+    /** For each unverified list of partitions, an LSN after the change that has led to it. */
+    private final Map<List<Partition>, Long> lsnsByPartitions = new HashMap<>();
+
+    private final Map<String, PartitionVerifier> partitionVerifiers = new HashMap<>();
+
     /** Verified table values that await the end of the open transaction. */
     private Map<String, Long> uncommittedValues = Map.of();
 
@@ -57,6 +65,7 @@ final class CatalogVerifier {
     private @Nullable Probe verifiedProbe;
     private @Nullable IntervalTimer partitionTimer;
     private long verifiedSequence;
+    private long receivedLsn;
 
     CatalogVerifier(PostgresDatabase database, Connection connection, Publication publication, SourceWriter writer) {
         this.database = database;
@@ -70,6 +79,11 @@ final class CatalogVerifier {
         return mappings;
     }
 
+    /** Notes that every transaction before lsn has arrived. */
+    void setReceivedLsn(long lsn) {
+        receivedLsn = lsn;
+    }
+
     void addTransaction(int xid) {
         xids.add(xid);
     }
@@ -77,6 +91,7 @@ final class CatalogVerifier {
     /** Notes the description of a table, or of one of its partitions, under which changes have arrived. */
     void addRelation(String tableName, Relation relation) {
         relationsByTableName.put(tableName, relation);
+        getPartitionVerifier(tableName).recordChange(relation.oid());
     }
 
     /**
@@ -100,8 +115,7 @@ final class CatalogVerifier {
                     return false;
                 }
             }
-            mappings = newMappings;
-            uncommittedValues = Positions.computeTableValues(mappings);
+            adoptMappings(newMappings);
         }
         for (TableMapping mapping : mappings) {
             if (!relationsByTableName.get(mapping.table().name()).stream().allMatch(mapping::isCompatible)) {
@@ -112,6 +126,7 @@ final class CatalogVerifier {
         xids.clear();
         relationsByTableName.clear();
         partitionTimer = null;
+        lsnsByPartitions.clear();
         verifiedDescriptions = descriptions;
         verifiedProbe = probe;
         verifiedSequence = writer.getSequence();
@@ -167,27 +182,76 @@ final class CatalogVerifier {
     }
 
     private boolean checkPartitions(TableMapping mapping, boolean canWait) throws SQLException {
-        List<SourceTable.Partition> partitions = mapping.source().partitions();
+        List<Partition> known = listKnownPartitions(mapping);
+        List<Partition> current = mapping.source().partitions();
+        if (known.equals(current)) {
+            return true;
+        }
+        long changeLsn =
+                lsnsByPartitions.merge(current, Probe.fetchProbe(connection).flushedLsn(), Math::min);
+        partitionTimer = requireNonNullElse(partitionTimer, new IntervalTimer(PARTITION_TIMEOUT));
+        PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
+        if ((verifiedProbe == null
+                        || verifier.haveKeptRows(
+                                known, current, verifiedProbe.getHorizonXid(), receivedLsn >= changeLsn))
+                && verifier.wereAddedEmpty(listAdded(known, current), xids)) {
+            return true;
+        }
+        if (!canWait || partitionTimer.restartIfElapsed()) {
+            throw createFailure(
+                    mapping, "may have gained or lost rows with an attached, removed or truncated partition");
+        }
+        return false;
+    }
+
+    /** Returns the verified partitions. Only their hash is saved, so an attempt's first check allows only additions. */
+    private List<Partition> listKnownPartitions(TableMapping mapping) {
+        SourceTable source = mapping.source();
+        SourceTable verified = findVerifiedTable(source.name());
+        if (verified != null && verified.structure().equals(source.structure())) {
+            return verified.partitions();
+        }
         int knownCount = findPrefixLength(
-                partitions.size(),
-                mapping.source()::describeStructure,
+                source.partitions().size(),
+                source::describeStructure,
                 requireNonNull(getVerifiedValue(TableValue.STRUCTURE, mapping)));
         if (knownCount < 0) {
             throw createFailure(
                     mapping, "has a replaced column or a removed or rewritten partition, or has left its publication");
         }
-        if (new NewPartitions(
-                        connection,
-                        database.qualifyName(mapping.table().name()),
-                        partitions.subList(knownCount, partitions.size()))
-                .wereEmpty(xids)) {
-            return true;
+        return source.partitions().subList(0, knownCount);
+    }
+
+    private void adoptMappings(List<TableMapping> newMappings) throws SQLException {
+        for (TableMapping mapping : newMappings) {
+            SourceTable verified = findVerifiedTable(mapping.table().name());
+            getPartitionVerifier(mapping.table().name())
+                    .addPartitions(listAdded(
+                            verified == null ? List.of() : verified.partitions(),
+                            mapping.source().partitions()));
         }
-        partitionTimer = requireNonNullElse(partitionTimer, new IntervalTimer(PARTITION_TIMEOUT));
-        if (!canWait || partitionTimer.restartIfElapsed()) {
-            throw createFailure(mapping, "has a partition that may have had rows before it was attached");
-        }
-        return false;
+        mappings = newMappings;
+        uncommittedValues = Positions.computeTableValues(mappings);
+    }
+
+    private static List<Partition> listAdded(List<Partition> known, List<Partition> current) {
+        Set<Long> knownOids = known.stream().map(Partition::oid).collect(Collectors.toSet());
+        return current.stream()
+                .filter(partition -> !knownOids.contains(partition.oid()))
+                .toList();
+    }
+
+    private @Nullable SourceTable findVerifiedTable(String name) {
+        return mappings.stream()
+                .map(TableMapping::source)
+                .filter(source -> source.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private PartitionVerifier getPartitionVerifier(String tableName) {
+        return partitionVerifiers.computeIfAbsent(
+                tableName, name -> new PartitionVerifier(connection, database.qualifyName(name)));
     }
 
     /** Returns the length of the prefix whose description has expectedHash, or -1 if the list has not merely grown. */

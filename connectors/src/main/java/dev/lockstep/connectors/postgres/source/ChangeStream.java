@@ -126,6 +126,7 @@ final class ChangeStream {
 
     private void commitProgress(long lsn) {
         receivedLsn = Math.max(receivedLsn, lsn);
+        catalog.setReceivedLsn(receivedLsn);
         history.advanceTo(receivedLsn);
         if (!history.isVerified()) {
             return;

@@ -36,6 +36,11 @@ public final class PostgresSource implements Connector {
         checkSoleWriter();
         try (SourceWriter writer = SourceWriter.open(context)) {
             SourceState state = new SourceState(context, writer);
+            if (Positions.getValue(writer, Positions.LSN) == 0 && !state.isHidden()) {
+                state.hideTables("release 0.1.0 has not completed the snapshot", false);
+                writer.commitPart();
+                writer.saveCommitted();
+            }
             try (Connection connection = database.connectExclusively()) {
                 mirrorTables(connection, writer, state);
             } catch (DivergenceException divergence) {
@@ -67,7 +72,7 @@ public final class PostgresSource implements Connector {
     private void mirrorTables(Connection connection, SourceWriter writer, SourceState state) throws SQLException {
         ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
         Publication publication = new Publication(context, connection);
-        if (state.isSnapshotRequired() || Positions.getValue(writer, Positions.LSN) == 0) {
+        if (state.isSnapshotRequired()) {
             new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
         }
         try (Connection replication = database.connectForReplication()) {

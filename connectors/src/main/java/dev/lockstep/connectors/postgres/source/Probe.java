@@ -30,13 +30,22 @@ record Probe(long flushedLsn, String snapshot, boolean isStandby) {
         return earlier == null || isStandby || !snapshot.equals(earlier.snapshot);
     }
 
+    /** Returns the 32-bit id before which all transactions have ended. */
+    int getHorizonXid() {
+        return parseXids()[0];
+    }
+
     /** Returns whether queries see the committed transactions with these 32-bit ids. */
     boolean areVisible(Set<Integer> xids) {
-        int[] bounds = SNAPSHOT_SPLITTER
+        int[] bounds = parseXids();
+        return xids.stream().allMatch(xid -> xid - bounds[1] < 0)
+                && Arrays.stream(bounds).skip(2).noneMatch(xids::contains);
+    }
+
+    private int[] parseXids() {
+        return SNAPSHOT_SPLITTER
                 .splitToStream(snapshot)
                 .mapToInt(xid -> (int) Long.parseLong(xid))
                 .toArray();
-        return xids.stream().allMatch(xid -> xid - bounds[1] < 0)
-                && Arrays.stream(bounds).skip(2).noneMatch(xids::contains);
     }
 }

@@ -31,7 +31,11 @@ record SourceTable(
         List<Partition> partitions,
         List<String> labels) {
     /** {@code attachmentXid} is the transaction that attached it. A partition that has partitions has no file. */
-    record Partition(long oid, long fileNumber, long attachmentXid) {}
+    record Partition(long oid, long fileNumber, long attachmentXid) {
+        boolean hasFile() {
+            return fileNumber != 0;
+        }
+    }
 
     /** Describes the structure as it was with only the first partitionCount partitions. */
     String describeStructure(int partitionCount) {

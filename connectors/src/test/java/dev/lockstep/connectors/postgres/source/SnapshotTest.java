@@ -91,7 +91,8 @@ final class SnapshotTest extends MirrorFixture {
 
     @Test
     void releasesTheTableOfASourceThatIsDroppedBeforeItStarts() {
-        executeLocally(KEYED_TABLE + "; INSERT INTO $t VALUES (1, 5)");
+        executeLocally(KEYED_TABLE);
+        executeLocally("INSERT INTO $t VALUES (1, 5)");
 
         createSource(getOptions());
         executeLocally("DROP SOURCE $t");

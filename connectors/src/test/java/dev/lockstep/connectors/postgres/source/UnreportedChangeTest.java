@@ -63,6 +63,24 @@ final class UnreportedChangeTest extends MirrorFixture {
     }
 
     @Test
+    void needsNoSnapshotForMaintenanceOfPartitions() throws Exception {
+        startPartitionedMirror();
+        List<String> slots = listSlots();
+        executeUpstream(
+                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (10) TO (20)",
+                "CREATE TABLE $t_b PARTITION OF $t FOR VALUES FROM (20) TO (30)",
+                "INSERT INTO $t VALUES (2, 1, 2)");
+        waitForEquality();
+
+        executeUpstream("VACUUM FULL $t", "DROP TABLE $t_a", "INSERT INTO $t VALUES (3, 1, 3)");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+
+        executeUpstream("INSERT INTO $t VALUES (21, 1, 21), (4, 1, 4); TRUNCATE $t_b");
+        waitForEquality();
+    }
+
+    @Test
     void keepsToastValuesWhenOnlyTheRootHasReplicaIdentityFull() throws Exception {
         startPartitionedMirror();
 
