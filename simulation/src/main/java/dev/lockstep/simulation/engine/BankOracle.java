@@ -33,6 +33,8 @@ final class BankOracle {
 
     private final Simulation simulation;
     private final Map<TransactionId, List<BankChange>> transactions = new HashMap<>();
+    private final Map<String, SqlTransaction> sqlTransactions = new HashMap<>();
+    private final Map<String, SqlTransaction.Outcome> sqlOutcomes = new HashMap<>();
     private final Map<TransactionId, Position> positions = new HashMap<>();
     private final NavigableMap<Long, BankState> states = new TreeMap<>(Map.of(0L, new BankState()));
     private final NavigableMap<Long, List<Runnable>> pendingChecks = new TreeMap<>();
@@ -77,6 +79,28 @@ final class BankOracle {
 
     void observeSubmission(String producer, long sequence, List<BankChange> changes) {
         transactions.put(new TransactionId(producer, sequence), changes);
+    }
+
+    BankState copyNewestState() {
+        return states.lastEntry().getValue().copyState();
+    }
+
+    /** Notes the only transaction of {@code producer}. */
+    void observeSqlSubmission(String producer, SqlTransaction transaction) {
+        observeSubmission(producer, 1, List.of());
+        sqlTransactions.put(producer, transaction);
+    }
+
+    void observeSqlOutcome(String producer, long timestamp, SqlTransaction.Outcome outcome) {
+        checkAt(
+                timestamp,
+                () -> Invariant.FROM_SCRATCH_EQUALITY.check(
+                        outcome.equals(sqlOutcomes.get(producer)),
+                        "producer=%s got %s at timestamp=%d instead of %s",
+                        producer,
+                        outcome,
+                        timestamp,
+                        sqlOutcomes.get(producer)));
     }
 
     void observeAcknowledgment(String producer, long sequence, long timestamp, int index) {
@@ -142,6 +166,12 @@ final class BankOracle {
         }
         BankState previous = states.lastEntry().getValue();
         BankState state = record.entries().isEmpty() ? previous : previous.copyState();
+        for (InputEntry entry : record.entries()) {
+            SqlTransaction transaction = sqlTransactions.get(entry.producer());
+            if (transaction != null) {
+                sqlOutcomes.put(entry.producer(), transaction.applyTo(state));
+            }
+        }
         int index = 0;
         for (InputEntry entry : record.entries()) {
             for (long sequence = entry.getFirstAppliedSequence(); sequence <= entry.getLastSequence(); sequence++) {

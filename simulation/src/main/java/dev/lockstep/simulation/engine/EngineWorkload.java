@@ -45,6 +45,7 @@ public final class EngineWorkload implements Workload {
         this.clients = List.of(
                 new BankProducer(simulation, oracle, engine::pickGateway, "first"),
                 new BankProducer(simulation, oracle, engine::pickGateway, "second"),
+                new BankSqlWriter(simulation, oracle, engine::pickGateway),
                 reader,
                 createSubscriber(0),
                 createSubscriber(0),
