@@ -58,6 +58,11 @@ public final class ChangeSegmentBuilder {
                 || (pool.getSizeBytes() >= TARGET_POOL_BYTES && getChangeCount() > 0);
     }
 
+    /** Returns about the heap that the changes so far take. */
+    public long estimateSizeBytes() {
+        return 2L * wordCount * Long.BYTES + pool.getSizeBytes();
+    }
+
     /** Adds a change, copying the first {@link ChangeShape#getWordCount} words. */
     public void addChange(ChangeShape shape, long... words) {
         changes.append(shape, words);

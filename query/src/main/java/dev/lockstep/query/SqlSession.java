@@ -40,12 +40,16 @@ import org.jspecify.annotations.Nullable;
  * commits. Any of those throws the error of the first write that has failed.
  */
 public final class SqlSession {
+    /** A transaction keeps the syntax tree and the bound form of its DDL. */
+    private static final long DDL_BYTES_PER_CHARACTER = 64;
+
     private final Backend backend;
     private final String userName;
     private final Waiter waiter;
     private final SessionSettings settings = new SessionSettings();
     private final SessionBinder binder;
     private final PendingWrites writes;
+    private final QueryMemory.Reservation pendingDdlMemory;
     private @Nullable SessionTransaction transaction;
     private TransactionStatus status = TransactionStatus.IDLE;
     private long lastCommitTimestamp;
@@ -61,6 +65,7 @@ public final class SqlSession {
         this.waiter = new Waiter(resources, userName, this::checkUserExists);
         this.backend = backend;
         this.userName = userName;
+        this.pendingDdlMemory = waiter.openHeapReservation();
         this.binder = new SessionBinder(backend, waiter, userName, settings);
         this.writes = new PendingWrites(backend, waiter, binder::authorizeWriter);
     }
@@ -288,6 +293,8 @@ public final class SqlSession {
             case Statement.CopyFrom copy ->
                 new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current.getNowTimestamp()));
             case Statement.ChangeCatalog _ -> {
+                pendingDdlMemory.addBytes(
+                        DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
                 Statement.ChangeCatalog change = current.applyCatalogChange(
                         catalog -> (Statement.ChangeCatalog) binder.bindAgainst(catalog, parsed, values));
                 yield new Command(change.commandTag(), change.notices());
@@ -414,6 +421,7 @@ public final class SqlSession {
     private void endTransaction(boolean isCommitted) {
         transaction = null;
         writes.clear();
+        pendingDdlMemory.close();
         settings.endTransaction(isCommitted);
     }
 }

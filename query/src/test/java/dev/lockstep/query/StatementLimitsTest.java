@@ -112,6 +112,21 @@ class StatementLimitsTest {
     }
 
     @Test
+    void aggregatesMoreTextThanTheLimit() {
+        for (int shift = 0; shift < 5; shift++) {
+            runScript(
+                    session,
+                    IntStream.range(0, 10_000)
+                            .mapToObj(("(%1$d + " + (shift + 1) * 10_000 + ", 'note %1$05d')")::formatted)
+                            .collect(Collectors.joining(",", "INSERT INTO keyless VALUES ", "")));
+        }
+        String from =
+                " FROM (SELECT id, lpad(id::text, 500) AS x, 'a long group name ' || id % 2 AS name FROM keyless) s";
+        assertThat(runScript(session, "SELECT sum(length(x)) + length(name)" + from + " GROUP BY name"))
+                .containsExactly(13_250_019L, 13_250_019L);
+    }
+
+    @Test
     void cutsPagesOfWideRowsBySize() {
         runScript(session, "UPDATE notes SET note = repeat(note, 20000) WHERE id < 100");
         Snapshot snapshot = new Snapshot(backend.getTimestamp(), backend.getCachedCatalog());

@@ -85,6 +85,12 @@ public final class Scenarios {
                 createViewScenario("rank_view", "SELECT id, rank() OVER (ORDER BY note) FROM iso_large"),
                 createViewScenario("wide_view", "SELECT id, repeat(note, 100000) FROM iso_large"),
                 Scenario.of(
+                                "large_definitions",
+                                1,
+                                "CREATE VIEW iso_d%1$d AS SELECT repeat('%1$d', 3000000) FROM iso_notes"::formatted,
+                                NOTES)
+                        .withTiming(Duration.ZERO, 4),
+                Scenario.of(
                                 "many_views",
                                 1,
                                 "CREATE MATERIALIZED VIEW iso_v%1$d AS SELECT count(*) FROM iso_small WHERE id > %1$d"

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.operator;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.AccumulatingOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
  * keys, the weight and the measures; the output row has the measures' finished sums instead. The timestamp's input is
  * summed on the heap first, so a hot group costs one probe of the state.
  */
-public final class AggregateOperator extends StreamOperator implements GroupSource {
+public final class AggregateOperator extends StreamOperator implements GroupSource, AccumulatingOperator {
     private static final int MAX_GROUPS_PER_CHUNK = Scratch.CHUNK_ROWS / 2;
 
     private final int keyCount;
@@ -96,6 +97,11 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
                 && Words.isInline(minimum)
                 && Measures.finishSum(minimum, type, pool) == minimum
                 && Measures.finishSum(maximum, type, pool) == maximum;
+    }
+
+    @Override
+    public RowAccumulator getAccumulator() {
+        return delta;
     }
 
     @Override

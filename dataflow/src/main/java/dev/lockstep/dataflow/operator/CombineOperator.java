@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.operator;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.AccumulatingOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -25,7 +26,7 @@ import java.util.List;
  * update that changes only summed columns becomes one row of weight 0. A hashed combine also adds up all rows of a
  * timestamp, unless its only consumer does that itself; it stops for a while whenever that removes few rows.
  */
-public final class CombineOperator extends StreamOperator {
+public final class CombineOperator extends StreamOperator implements AccumulatingOperator {
     private static final int MIN_SAMPLE_ROWS = 64;
     private static final double MAX_DISTINCT_FRACTION = 0.75;
     private static final int BYPASS_STEP_COUNT = 50;
@@ -77,6 +78,11 @@ public final class CombineOperator extends StreamOperator {
     /** Sets whether all of a timestamp's rows are summed before they are emitted. */
     public void setHashed(boolean isHashed) {
         this.isHashed = isHashed;
+    }
+
+    @Override
+    public RowAccumulator getAccumulator() {
+        return sums;
     }
 
     @Override

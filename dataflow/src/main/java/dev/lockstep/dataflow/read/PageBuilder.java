@@ -36,6 +36,9 @@ final class PageBuilder implements AutoCloseable {
     private static final long MAX_PAGE_UNITS = 2 << 20;
     private static final long MAX_CHUNK_UNITS = 8 << 20;
 
+    /** Bounds a chunk whose functions take much longer than they charge. */
+    private static final long MAX_CHUNK_NANOS = 20_000_000;
+
     private final WorkBudget budget = new WorkBudget(this::checkWork);
     private final ReadRequest request;
     private final @Nullable TableDefinition table;
@@ -51,6 +54,8 @@ final class PageBuilder implements AutoCloseable {
     private long examinedRowCount;
     private long sizeBytes;
     private long unitLimit;
+    private long firstCheckNanos;
+    private boolean hasChecked;
     private @Nullable Batch deferredRows;
     private @Nullable String errorCell;
 
@@ -87,6 +92,7 @@ final class PageBuilder implements AutoCloseable {
 
     /** Returns the result of {@code task}, or null if it exceeded the work that one chunk may take. */
     <T> @Nullable T tryCall(Supplier<T> task) {
+        hasChecked = false;
         unitLimit = budget.getChargedUnits() + MAX_CHUNK_UNITS;
         try {
             return budget.call(task);
@@ -96,7 +102,9 @@ final class PageBuilder implements AutoCloseable {
     }
 
     private void checkWork() {
-        if (budget.getChargedUnits() > unitLimit) {
+        firstCheckNanos = hasChecked ? firstCheckNanos : System.nanoTime();
+        hasChecked = true;
+        if (budget.getChargedUnits() > unitLimit || System.nanoTime() - firstCheckNanos > MAX_CHUNK_NANOS) {
             throw new WorkLimitException();
         }
     }

@@ -33,6 +33,10 @@ public final class HeapLedger {
     private long totalBytes;
     private long reportedBytes;
 
+    public long getSizeBytes() {
+        return totalBytes;
+    }
+
     /** The heap of one structure, which belongs to the operator that runs when it first grows. */
     public final class Charge {
         private final Runnable discarder;

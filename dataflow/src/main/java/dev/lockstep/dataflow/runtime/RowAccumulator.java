@@ -5,6 +5,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WorkBudget;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,17 @@ public final class RowAccumulator {
             distinctUpdates.drain(this::addRowsToSum);
         }
         addRowsToSum(rows);
+    }
+
+    /** Passes each key and measure to {@code visitor}. Returns false instead if some rows are outside the table. */
+    public boolean tryVisitWords(LongConsumer visitor) {
+        if (overflow != null || distinctUpdates != null || !deferredRows.isEmpty()) {
+            return false;
+        }
+        for (int column = 0; column < width; column++) {
+            Arrays.stream(table.getColumn(column), 0, table.getSize()).forEach(visitor);
+        }
+        return true;
     }
 
     private boolean hasRowsToSum() {

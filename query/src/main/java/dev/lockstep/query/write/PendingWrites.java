@@ -21,6 +21,7 @@ import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.query.Waiter;
+import dev.lockstep.query.budget.QueryMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingWrites {
     private static final long MAX_HELD_BYTES = 256L << 20;
+    private static final long RESERVATION_STEP_BYTES = 8 << 10;
     private static final int MAX_CACHED_DRAFT_COUNT = 64;
 
     private final Backend backend;
@@ -58,6 +60,7 @@ public final class PendingWrites {
     private @Nullable PendingStatement statement;
     private long transactionId = ThreadLocalRandom.current().nextLong();
     private int statementCount;
+    private final QueryMemory.Reservation reservation;
     private long heldBytes;
     private boolean isHoldingChunks;
     private boolean hasChunks;
@@ -68,6 +71,7 @@ public final class PendingWrites {
         this.authorizer = authorizer;
         this.backend = backend;
         this.waiter = waiter;
+        this.reservation = waiter.openHeapReservation();
         outcomes = createOutcomes();
     }
 
@@ -153,6 +157,7 @@ public final class PendingWrites {
         transactionId = ThreadLocalRandom.current().nextLong();
         statementCount = 0;
         heldBytes = 0;
+        reservation.close();
         isHoldingChunks = false;
         hasChunks = false;
         writer = null;
@@ -171,6 +176,7 @@ public final class PendingWrites {
 
     PendingStatement endStatement() {
         outcomes.addStatement(requireNonNull(statement));
+        updateReservation();
         return statement;
     }
 
@@ -219,12 +225,17 @@ public final class PendingWrites {
         }
         heldChunks.add(chunk);
         heldBytes += chunk.getSizeBytes();
+        updateReservation();
         if (heldBytes > MAX_HELD_BYTES) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,
                     "a transaction with DDL may write at most %d bytes; commit the DDL first",
                     MAX_HELD_BYTES);
         }
+    }
+
+    private void updateReservation() {
+        reservation.resize((heldBytes + builder.estimateSizeBytes()) & -RESERVATION_STEP_BYTES);
     }
 
     private ChangeSegment buildChunk(@Nullable CommitConditions conditions) {
