@@ -80,7 +80,7 @@ class AtomicDdlTest {
         long timestamp = writer.getLastCommitTimestamp();
         runScript(writer, "DROP TABLE @ CASCADE; CREATE TABLE @ " + columns);
 
-        assertThatThrownBy(() -> runScript(other, "SELECT id FROM @ AS OF " + timestamp))
+        assertThatThrownBy(() -> runScript(writer, "SELECT id FROM @ AS OF " + timestamp))
                 .hasMessageContaining("was created after");
     }
 

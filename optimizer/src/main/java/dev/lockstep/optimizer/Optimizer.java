@@ -1,7 +1,5 @@
 package dev.lockstep.optimizer;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -56,7 +54,7 @@ public final class Optimizer {
         return refuseDeepRecursion(() -> {
             for (ViewGroup group : grouping.listChangedGroups()) {
                 replacedViewIds.addAll(group.viewIds());
-                planViews(catalog, group.viewIds(), rules, builder);
+                planViews(catalog, group, rules, builder);
             }
             return catalog.withPhysicalPlan(
                     catalog.getPhysicalPlan().replaceSinks(replacedViewIds, builder.build()), grouping.getGroups());
@@ -64,15 +62,15 @@ public final class Optimizer {
     }
 
     /** Adds the operators of one group to {@code builder}. A view of another group is planned without a sink. */
-    private static void planViews(
-            Catalog catalog, List<Integer> viewIds, Set<Rule> rules, PhysicalPlanBuilder builder) {
-        Relations relations = new Relations();
-        Map<Integer, Relation> allDefinitions = ViewDefinitions.normalize(catalog, viewIds, relations, rules);
-        Map<Integer, Relation> definitions = Maps.toMap(viewIds, id -> requireNonNull(allDefinitions.get(id)));
+    private static void planViews(Catalog catalog, ViewGroup group, Set<Rule> rules, PhysicalPlanBuilder builder) {
+        ViewDefinitions views = ViewDefinitions.normalizeGroup(catalog, group, rules);
+        Relations relations = views.getRelations();
+        Map<Integer, Relation> definitions = Maps.toMap(group.viewIds(), views::getDefinition);
         List<ViewFamily> families = rules.contains(Rule.MERGE_FAMILIES)
                 ? ViewFamily.group(definitions, relations)
                 : Scalars.mapAll(definitions.entrySet(), view -> ViewFamily.of(view.getKey(), view.getValue()));
         PlanLowering.lower(families, relations, rules, builder);
+        views.returnToCache();
     }
 
     /** Plans an ad hoc query in which {@code now()} is {@code timestamp}, in milliseconds since the epoch. */

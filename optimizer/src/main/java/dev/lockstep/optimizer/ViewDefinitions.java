@@ -1,5 +1,9 @@
 package dev.lockstep.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.CacheBuilder;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -8,25 +12,49 @@ import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.optimizer.rewrite.Normalizer;
 import dev.lockstep.optimizer.rewrite.StoredRelations;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.ViewGroup;
+import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentMap;
 
-/** Normalizes the materialized views of a catalog, each after the views that it reads. */
+/**
+ * The normalized definitions of one group's materialized views and of the views that they read. Normalizing is most of the
+ * time of planning, so the definitions of the last few groups are kept for their next change.
+ */
 final class ViewDefinitions implements StoredRelations {
-    private final Catalog catalog;
-    private final Relations relations;
-    private final Map<Integer, Relation> definitions = new LinkedHashMap<>();
+    private static final int MAX_CACHED_GROUP_COUNT = 8;
 
-    private ViewDefinitions(Catalog catalog, Relations relations) {
-        this.catalog = catalog;
-        this.relations = relations;
+    /** Dropped views leave their interned relations behind, so the definitions are rebuilt after this many. */
+    private static final int MAX_NORMALIZED_COUNT = 2 * ViewGrouping.MAX_VIEW_COUNT;
+
+    /** A planner removes an entry while it uses it. */
+    private static final ConcurrentMap<CacheKey, ViewDefinitions> CACHE = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_GROUP_COUNT)
+            .softValues()
+            .<CacheKey, ViewDefinitions>build()
+            .asMap();
+
+    private record CacheKey(int groupId, Set<Rule> rules) {}
+
+    private record Definition(LogicalPlan plan, Relation relation) {}
+
+    private final CacheKey key;
+    private final Relations relations = new Relations();
+    private final Map<Integer, Definition> definitions = new HashMap<>();
+    private final Map<Integer, TableDefinition> tables = new HashMap<>();
+
+    private ViewDefinitions(CacheKey key) {
+        this.key = key;
     }
 
     /** Returns {@code viewIds} and the ids of the tables and materialized views that they read, directly or not. */
@@ -40,16 +68,32 @@ final class ViewDefinitions implements StoredRelations {
         return relationIds;
     }
 
-    /** Returns the definitions of {@code viewIds} and of the views that they read, in ascending order of id. */
-    static Map<Integer, Relation> normalize(
-            Catalog catalog, List<Integer> viewIds, Relations relations, Set<Rule> rules) {
-        ViewDefinitions views = new ViewDefinitions(catalog, relations);
-        for (int id : listDependencies(catalog, viewIds)) {
-            if (catalog.getRelation(id) instanceof CatalogView view) {
-                views.definitions.put(id, Normalizer.normalize(view.plan(), relations, views, rules));
-            }
-        }
-        return views.definitions;
+    /** Returns the definitions of {@code group}, which belong to the caller until {@link #returnToCache}. */
+    static ViewDefinitions normalizeGroup(Catalog catalog, ViewGroup group, Set<Rule> rules) {
+        CacheKey key = new CacheKey(group.id(), Set.copyOf(rules));
+        List<CatalogRelation> dependencies = listDependencies(catalog, group.viewIds()).stream()
+                .map(catalog::getRelation)
+                .toList();
+        ViewDefinitions cached = CACHE.remove(key);
+        ViewDefinitions views = cached != null
+                        && cached.definitions.size() < MAX_NORMALIZED_COUNT
+                        && dependencies.stream().noneMatch(cached::isRedefined)
+                ? cached
+                : new ViewDefinitions(key);
+        dependencies.forEach(views::addRelation);
+        return views;
+    }
+
+    Relations getRelations() {
+        return relations;
+    }
+
+    Relation getDefinition(int viewId) {
+        return requireNonNull(definitions.get(viewId)).relation();
+    }
+
+    void returnToCache() {
+        CACHE.put(key, this);
     }
 
     @Override
@@ -59,10 +103,33 @@ final class ViewDefinitions implements StoredRelations {
 
     @Override
     public Relation open(int relationId, List<Expression> predicates, List<Integer> columns, long rowLimit) {
-        Relation definition = definitions.get(relationId);
+        TableDefinition table = tables.get(relationId);
         return relations.intern(
-                definition != null
-                        ? new RelationNode.View(relationId, definition)
-                        : new RelationNode.Table(catalog.getTable(relationId).definition()));
+                table != null
+                        ? new RelationNode.Table(table)
+                        : new RelationNode.View(relationId, getDefinition(relationId)));
+    }
+
+    /** Returns whether the id had another meaning, as in a transaction that rolled back. */
+    @SuppressWarnings("ReferenceEquality") // Comparing the plans would cost as much as normalizing them.
+    private boolean isRedefined(CatalogRelation relation) {
+        Definition definition = definitions.get(relation.id());
+        TableDefinition table = tables.get(relation.id());
+        return switch (relation) {
+            case CatalogView view -> table != null || (definition != null && definition.plan() != view.plan());
+            case CatalogTable current -> definition != null || (table != null && !table.equals(current.definition()));
+        };
+    }
+
+    /** Adds a relation after those that it reads. */
+    private void addRelation(CatalogRelation relation) {
+        if (relation instanceof CatalogTable table) {
+            tables.put(table.id(), table.definition());
+        } else if (relation instanceof CatalogView view && !definitions.containsKey(view.id())) {
+
+            definitions.put(
+                    view.id(),
+                    new Definition(view.plan(), Normalizer.normalize(view.plan(), relations, this, key.rules())));
+        }
     }
 }

@@ -43,6 +43,24 @@ class JdbcTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"credit int, debit int", "debit bigint, note text, credit numeric"})
+    void preparedQueryFollowsARecreatedTable(String columns) throws SQLException {
+        String creation =
+                "DROP TABLE IF EXISTS legs; CREATE TABLE legs (%s); INSERT INTO legs (debit, credit) VALUES (1, 2)";
+        try (Connection connection = server.connect("prepareThreshold=1");
+                PreparedStatement select = connection.prepareStatement("SELECT * FROM legs")) {
+            for (String definition : List.of("debit int, credit int", "debit int, credit int", columns)) {
+                server.executeScript(creation.formatted(definition));
+                ResultSet result = select.executeQuery();
+
+                assertThat(result.next()).isTrue();
+                assertThat(List.of(result.getInt("debit"), result.getInt("credit")))
+                        .containsExactly(1, 2);
+            }
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"prepareThreshold=0", "prepareThreshold=-1", "preferQueryMode=simple"})
     void everyTypeRoundTrips(String urlParameters) throws SQLException {
         List<Object> values = List.of(

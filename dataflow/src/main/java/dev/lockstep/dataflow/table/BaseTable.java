@@ -69,6 +69,9 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     abstract void drop();
 
+    /** Frees the working memory of {@link #applyChanges} until its next call. */
+    abstract void releaseBuffers();
+
     /** Computes the defaults that a group of inserts has left to the workers, with {@code timestamp} as {@code now()}. */
     final void fillDefaults(ChangeList.Group inserts, long timestamp, ValuePool pool) {
         for (int column : inserts.shape().getSetColumns()) {

@@ -22,15 +22,17 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -48,12 +50,17 @@ public final class BaseTables {
 
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
+    /** The number of recently written tables that keep their working memory, tens of kilobytes each. */
+    private static final int MAX_BUFFERED_TABLE_COUNT = 128;
+
     private final StateStore store;
     private final ValuePool pool;
     private final int shardIndex;
     private final int shardCount;
     private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
 
+    private final NavigableMap<Integer, BaseTable> expiringTables = new TreeMap<>();
+    private final SequencedSet<BaseTable> bufferedTables = new LinkedHashSet<>();
     private final StepBuffers buffers;
     private final Map<Integer, Long> creationTimestamps = new HashMap<>();
     private final SequencedMap<Integer, DroppedTable> droppedTables = new LinkedHashMap<>();
@@ -64,7 +71,9 @@ public final class BaseTables {
     private final ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
     private ByteWriter ownShares = new ByteWriter();
+    private List<Catalog> lastCatalogs = List.of(Catalog.EMPTY);
     private boolean editsKeylessTable;
+    private boolean isLoaded;
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, boolean hasPermanentOverflows, Runnable loader) {}
@@ -83,18 +92,23 @@ public final class BaseTables {
         tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdates.getTable());
     }
 
-    /** Opens the tables of these catalogs and drops all others. The last catalog with a table sets its retention. */
+    /** Opens the tables of one or two catalogs and drops all others. The last catalog with a table sets its retention. */
     public void setCatalogs(List<Catalog> catalogs) {
-        Set<Integer> droppedIds = new HashSet<>(tables.keySet());
-        droppedIds.remove(TableDefinition.MISSED_UPDATES.id());
-        for (Catalog catalog : catalogs) {
-            for (CatalogTable table : catalog.getTables()) {
-                droppedIds.remove(table.id());
-                tables.computeIfAbsent(table.id(), _ -> createTable(table.definition()))
-                        .setCatalogTable(table);
+        Set<Integer> changedIds = new TreeSet<>(catalogs.getFirst().listChangedTableIds(lastCatalogs.getFirst()));
+        changedIds.addAll(catalogs.getLast().listChangedTableIds(lastCatalogs.getLast()));
+        lastCatalogs = catalogs;
+        for (int tableId : changedIds) {
+            expiringTables.remove(tableId);
+            Catalog catalog =
+                    catalogs.getLast().findRelation(tableId) == null ? catalogs.getFirst() : catalogs.getLast();
+            if (catalog.findRelation(tableId) instanceof CatalogTable stored) {
+                BaseTable opened = tables.computeIfAbsent(tableId, _ -> createTable(stored.definition()));
+                opened.setCatalogTable(stored);
+                if (stored.retention() != null) {
+                    expiringTables.put(tableId, opened);
+                }
+                continue;
             }
-        }
-        for (int tableId : droppedIds) {
             BaseTable table = Objects.requireNonNull(tables.remove(tableId));
             table.discardExpiryQueue();
             table.drop();
@@ -191,7 +205,8 @@ public final class BaseTables {
 
     /** Returns whether a restore has loaded all rows of the keyless tables. */
     public boolean isLoaded() {
-        return streamKeylessTables().allMatch(KeylessTable::isLoaded);
+        isLoaded = isLoaded || streamKeylessTables().allMatch(KeylessTable::isLoaded);
+        return isLoaded;
     }
 
     /**
@@ -236,8 +251,11 @@ public final class BaseTables {
         if (pending.getChangeCount() > 0) {
             applyPending(context);
         }
-        for (BaseTable table : tables.values()) {
+        for (BaseTable table : expiringTables.values()) {
             table.expireRows(context);
+        }
+        while (bufferedTables.size() > MAX_BUFFERED_TABLE_COUNT) {
+            bufferedTables.removeFirst().releaseBuffers();
         }
     }
 
@@ -301,6 +319,7 @@ public final class BaseTables {
         changesByTable.forEach((tableId, changes) -> {
             BaseTable table = tables.get(tableId);
             if (table != null && changes.getCount() > 0) {
+                bufferedTables.addLast(table);
                 table.applyChanges(changes, context);
             }
             changes.clear();

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table with a primary key, hashed on that key. A stored row has the key's columns first and then the others in table
@@ -25,8 +26,8 @@ public final class KeyedTable extends BaseTable {
     private final int[] storedColumnByTable;
     private final KeyNormalizer keyNormalizer;
     private final OverflowSums overflowSums;
-    private final KeyedRowWriter writer;
-    private final KeyedChangeApplier applier;
+    private @Nullable KeyedRowWriter writer;
+    private @Nullable KeyedChangeApplier applier;
 
     KeyedTable(StateStore store, TableDefinition definition) {
         super(store, definition);
@@ -42,8 +43,6 @@ public final class KeyedTable extends BaseTable {
         rows.allowPatches();
         keyNormalizer = new KeyNormalizer(definition);
         overflowSums = new OverflowSums(store, definition.id(), rows);
-        writer = new KeyedRowWriter(this);
-        applier = new KeyedChangeApplier(this, writer);
     }
 
     /** Returns the stored rows, which the caller must not modify. */
@@ -135,7 +134,7 @@ public final class KeyedTable extends BaseTable {
 
     @Override
     void applyChanges(TableChanges changes, ApplyContext context) {
-        applier.applyChanges(changes, context);
+        getApplier().applyChanges(changes, context);
     }
 
     @Override
@@ -144,11 +143,11 @@ public final class KeyedTable extends BaseTable {
             int row = (int) queue.removeFirst();
             long time = rows.contains(row) ? rows.get(row, storedColumnByTable[column]) : Words.NULL;
             if (Words.isInline(time) && time <= cutoff) {
-                writer.deleteRow(row);
-                writer.flushIfFull(context);
+                getWriter().deleteRow(row);
+                getWriter().flushIfFull(context);
             }
         }
-        writer.flush(context);
+        getWriter().flush(context);
     }
 
     @Override
@@ -161,5 +160,25 @@ public final class KeyedTable extends BaseTable {
     @Override
     void drop() {
         store.dropTable(rows.getName());
+    }
+
+    @Override
+    void releaseBuffers() {
+        writer = null;
+        applier = null;
+    }
+
+    private KeyedRowWriter getWriter() {
+        if (writer == null) {
+            writer = new KeyedRowWriter(this);
+        }
+        return writer;
+    }
+
+    private KeyedChangeApplier getApplier() {
+        if (applier == null) {
+            applier = new KeyedChangeApplier(this, getWriter());
+        }
+        return applier;
     }
 }

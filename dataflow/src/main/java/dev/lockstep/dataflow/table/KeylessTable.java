@@ -20,6 +20,7 @@ import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A multiset table: encoded chunks of rows, kept on the shard that decoded them. A row's position is its chunk's sequence
@@ -35,9 +36,9 @@ public final class KeylessTable extends BaseTable {
     private final int[] timestampColumns;
     private final ColumnCodec codec = new ColumnCodec();
     private final ByteWriter chunkWriter = new ByteWriter();
-    private final Batch deltaRows;
+
     private final Batch loadedRows;
-    private final TableDelta delta;
+    private @Nullable TableDelta delta;
     private long deltaSequence;
 
     /** The chunks that were not loaded when the expiry queue was last given any. */
@@ -62,9 +63,8 @@ public final class KeylessTable extends BaseTable {
                 .filter(column ->
                         isTimestamp(definition.columns().get(column).type().kind()))
                 .toArray();
-        deltaRows = new Batch(definition.columns().size(), TableDelta.MAX_ROW_COUNT);
+
         loadedRows = new Batch(definition.columns().size());
-        delta = new TableDelta(definition.id(), deltaRows, _ -> deltaSequence);
     }
 
     @Override
@@ -113,7 +113,7 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     public void scanRange(long fromPosition, long toPosition, Consumer<Batch> consumer) {
-        Batch rows = new Batch(deltaRows.getColumnCount());
+        Batch rows = new Batch(getDefinition().columns().size());
         long end = Math.min(toPosition, log.getSequenceLimit());
         for (long sequence = Math.max(fromPosition, log.getFirstSequence()); sequence < end; sequence++) {
             rows.clear();
@@ -151,11 +151,16 @@ public final class KeylessTable extends BaseTable {
         for (int offset = 0, count; offset < rowCount; offset += count) {
             count = countChunkRows(source, firstRow + offset, rowCount - offset);
             for (int column = 0; column < source.getColumnCount(); column++) {
-                System.arraycopy(source.getColumn(column), firstRow + offset, deltaRows.getColumn(column), 0, count);
+                System.arraycopy(
+                        source.getColumn(column),
+                        firstRow + offset,
+                        getDelta().getRows().getColumn(column),
+                        0,
+                        count);
             }
-            Arrays.fill(deltaRows.getWeights(), 0, count, 1);
-            deltaRows.setRowCount(count);
-            Chunk chunk = encodeChunk(deltaRows);
+            Arrays.fill(getDelta().getRows().getWeights(), 0, count, 1);
+            getDelta().getRows().setRowCount(count);
+            Chunk chunk = encodeChunk(getDelta().getRows());
             deltaSequence = log.append(chunk);
             scheduleExpiry(chunk.sortKey(), deltaSequence);
             flushDelta(context);
@@ -293,8 +298,8 @@ public final class KeylessTable extends BaseTable {
     private void emitChanges(long sequence, Batch changes, ApplyContext context) {
         deltaSequence = sequence;
         for (int index = 0; index < changes.getRowCount(); index++) {
-            deltaRows.appendRow(changes, index, changes.getWeight(index));
-            if (deltaRows.getRowCount() == TableDelta.MAX_ROW_COUNT) {
+            getDelta().getRows().appendRow(changes, index, changes.getWeight(index));
+            if (getDelta().getRows().getRowCount() == TableDelta.MAX_ROW_COUNT) {
                 flushDelta(context);
             }
         }
@@ -302,8 +307,8 @@ public final class KeylessTable extends BaseTable {
     }
 
     private void flushDelta(ApplyContext context) {
-        delta.markInsertOrDelete();
-        delta.flush(context.consumer());
+        getDelta().markInsertOrDelete();
+        getDelta().flush(context.consumer());
     }
 
     private Chunk encodeChunk(Batch rows) {
@@ -336,5 +341,20 @@ public final class KeylessTable extends BaseTable {
 
     private static boolean isTimestamp(TypeKind kind) {
         return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+    }
+
+    @Override
+    void releaseBuffers() {
+        delta = null;
+    }
+
+    private TableDelta getDelta() {
+        if (delta == null) {
+            delta = new TableDelta(
+                    getDefinition().id(),
+                    new Batch(getDefinition().columns().size(), TableDelta.MAX_ROW_COUNT),
+                    _ -> deltaSequence);
+        }
+        return delta;
     }
 }

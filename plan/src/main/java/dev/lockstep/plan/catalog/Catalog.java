@@ -114,6 +114,13 @@ public final class Catalog {
                 .toList();
     }
 
+    /** Returns the ids of the tables that were created, changed or dropped since {@code base}. */
+    public List<Integer> listChangedTableIds(Catalog base) {
+        return tables.listChangesSince(base.tables).stream()
+                .map(PersistentMap.Change::key)
+                .toList();
+    }
+
     /** Returns whether this catalog may refuse a write that {@code base} allows. */
     public boolean restrictsWritesOf(Catalog base) {
         return tables.listChangesSince(base.tables).stream().anyMatch(change -> change.oldValue() != null)

@@ -85,7 +85,7 @@ final class DropBinder {
     private void dropDependents() {
         for (CatalogView view : catalog.getViews()) {
             if (!droppedRelationIds.contains(view.id())
-                    && cascadesTo(view.dependencyIds(), "view \"%s\"".formatted(view.name()))) {
+                    && cascadesTo(view.dependencyIds(), "view \"" + view.name() + "\"")) {
                 dropRelation(view.id());
             }
         }

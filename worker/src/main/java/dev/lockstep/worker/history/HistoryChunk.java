@@ -51,7 +51,7 @@ record HistoryChunk(
                 timestamps.getLast().timestamp(),
                 durationMillis,
                 endServiceMillis,
-                policy.viewIdLimit(),
+                policy.getViewIdLimit(),
                 sections);
     }
 
@@ -85,7 +85,7 @@ record HistoryChunk(
         if (ageMillis <= RetentionPolicy.DEFAULT_RETENTION_MILLIS) {
             needed.add(sections.getLast());
         }
-        for (int viewId : policy.retentionMillisByView().keySet()) {
+        for (int viewId : policy.getRetentionMillisByView().keySet()) {
             if (viewId < viewIdLimit && policy.isStored(viewId, throughTimestamp, ageMillis)) {
                 needed.add(getSection(viewId));
             }

@@ -1,5 +1,7 @@
 package dev.lockstep.worker.history;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.state.StateStore;
@@ -11,34 +13,48 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 
-/**
- * How long each view's history is kept.
- *
- * @param retentionMillisByView the materialized views of the active catalog
- * @param viewIdLimit above the id of every view that has been active
- */
-public record RetentionPolicy(
-        Map<Integer, Long> retentionMillisByView, int viewIdLimit, Collection<HistoryHold> holds) {
+/** How long each view's history is kept. */
+public final class RetentionPolicy {
     static final long DEFAULT_RETENTION_MILLIS = CatalogView.DEFAULT_HISTORY_RETENTION.toMillis();
 
     /** Bounds the history that a dead sink keeps on the log nodes. The sink then takes a new snapshot. */
     static final long MAX_HOLD_MILLIS = Duration.ofHours(1).toMillis();
 
+    private final int viewIdLimit;
+    private final Collection<HistoryHold> holds;
+
+    /** Computed when it is first needed, because most policies are replaced before that while DDL runs. */
+    private final Supplier<Map<Integer, Long>> retentions;
+
     private record RetentionClass(long retentionMillis, boolean isHeld) {}
 
+    private RetentionPolicy(Catalog catalog, Collection<HistoryHold> holds) {
+        this.viewIdLimit = catalog.getNextId();
+        this.holds = holds;
+        this.retentions = Suppliers.memoize(() -> catalog.getMaterializedViews().stream()
+                .collect(ImmutableMap.toImmutableMap(
+                        CatalogView::id, view -> view.historyRetention().toMillis())));
+    }
+
     public static RetentionPolicy of(Catalog catalog, Collection<HistoryHold> holds) {
-        Map<Integer, Long> retentions = new TreeMap<>();
-        catalog.getMaterializedViews()
-                .forEach(view ->
-                        retentions.put(view.id(), view.historyRetention().toMillis()));
-        return new RetentionPolicy(retentions, catalog.getNextId(), holds);
+        return new RetentionPolicy(catalog, holds);
+    }
+
+    /** Returns the retention of each materialized view of the active catalog. */
+    Map<Integer, Long> getRetentionMillisByView() {
+        return retentions.get();
+    }
+
+    /** Returns an id above that of every view that has been active. */
+    int getViewIdLimit() {
+        return viewIdLimit;
     }
 
     /** Returns whether the deltas of {@code viewId} up to {@code timestamp}, which is {@code ageMillis} old, are kept. */
     boolean isRetained(int viewId, long timestamp, long ageMillis) {
-        return ageMillis <= retentionMillisByView.getOrDefault(viewId, DEFAULT_RETENTION_MILLIS)
+        return ageMillis <= getRetentionMillisByView().getOrDefault(viewId, DEFAULT_RETENTION_MILLIS)
                 || (ageMillis <= MAX_HOLD_MILLIS
                         && holds.stream()
                                 .anyMatch(hold -> hold.afterTimestamp() < timestamp
@@ -53,7 +69,7 @@ public record RetentionPolicy(
     /** Groups the views that are held or have their own retention by when they expire. */
     List<ViewSet> getSeparateViewSets() {
         Map<RetentionClass, List<Integer>> viewsByClass = new LinkedHashMap<>();
-        retentionMillisByView.forEach((viewId, retentionMillis) -> {
+        getRetentionMillisByView().forEach((viewId, retentionMillis) -> {
             boolean isHeld = holds.stream().anyMatch(hold -> hold.viewIds().contains(viewId));
             viewsByClass
                     .computeIfAbsent(new RetentionClass(retentionMillis, isHeld), _ -> new ArrayList<>())
