@@ -3,6 +3,7 @@ package dev.lockstep.cli;
 import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import dev.lockstep.server.local.Signals;
 import java.io.IOException;
 import java.net.URI;
@@ -15,25 +16,39 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A local cluster with two gateways, whose nodes a test kills and pauses by id. */
 final class RunningCluster {
     private final Path directory;
+    private final LockstepCommand command;
+    private final String options;
     private final Map<String, JsonNode> nodesById = new HashMap<>();
     private String queriedGatewayId;
 
     RunningCluster(Path directory) throws Exception {
+        this(directory, CHECKOUT, "");
+    }
+
+    /** @param options further arguments of {@code cluster start} */
+    RunningCluster(Path directory, LockstepCommand command, String options) throws Exception {
         this.directory = directory;
+        this.command = command;
+        this.options = options;
         startNodes();
         queriedGatewayId = listNodeIds("gateway").getFirst();
     }
 
     /** Starts the nodes that are not running. */
     void startNodes() throws Exception {
-        CHECKOUT.run("cluster start --workers 2 --gateways 2 --data-directory " + directory);
-        CHECKOUT.runForJson("cluster status --data-directory " + directory)
-                .get("nodes")
-                .forEach(node -> nodesById.put(node.get("id").asText(), node));
+        command.run("cluster start --workers 2 --gateways 2 --data-directory %s %s".formatted(directory, options));
+        fetchNodes().forEach(node -> nodesById.put(node.get("id").asText(), node));
+    }
+
+    /** Returns the nodes of the current status. */
+    Stream<JsonNode> fetchNodes() throws Exception {
+        return Streams.stream(CHECKOUT.runForJson("cluster status --data-directory " + directory)
+                .get("nodes"));
     }
 
     void stopNodes() throws Exception {

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Outboxes;
@@ -24,6 +23,7 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.dataflow.runtime.Scratch;
@@ -31,6 +31,7 @@ import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.table.MissedUpdates;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalNode;
@@ -55,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Stage 0 routes the transactions' changes, stage 1 applies them to the base tables, and each further stage follows an
  * exchange. A timestamp with conditional transactions has one more stage after stage 0 for each round of its
- * {@link WriteVote}. Two replicas' payloads may differ in their bytes but have the same effect, so a receiver may take either.
+ * {@link WriteVote}. A large input is routed in parts, with one more stage before stage 0 for each part but the last. Two replicas' payloads may differ in their bytes but have the same effect, so a receiver may take either.
  * Between steps the state is exactly that of the last timestamp; reads, checkpoints and statistics run only then.
  */
 public final class Shard implements AutoCloseable {
@@ -71,7 +72,8 @@ public final class Shard implements AutoCloseable {
     private final UnavailableTables unavailableTables;
     private final ShardReader reader;
     private final Outboxes outboxes;
-    private final Outbox voteOutbox;
+    private final Outbox extraOutbox;
+    private final HeapLedger heap;
     private final PlanManager plans;
     private final ShardControl control;
     private final ViewChecksums checksums;
@@ -79,12 +81,14 @@ public final class Shard implements AutoCloseable {
 
     private int stageCount;
     private int nextStage;
+    private boolean countsMissedUpdates;
     private @Nullable WriteVote vote;
-    private int voteStageCount;
+    private int inputPartCount;
+    private int extraStageCount;
 
     /** Creates an empty shard with the empty catalog. */
     public Shard(ShardConfiguration configuration) {
-        this(configuration, new StateStore(new ValuePool(), configuration.memoryBudget()), PlanState.EMPTY, false);
+        this(configuration, new StateStore(configuration.memoryBudget()), PlanState.EMPTY, false);
     }
 
     /** Creates a shard over a store that is empty or restored. */
@@ -98,9 +102,11 @@ public final class Shard implements AutoCloseable {
         unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount, store.getPool());
-        voteOutbox = new Outbox(shardCount);
+        extraOutbox = new Outbox(shardCount);
         ShardContext context = new ShardContext(
                 shardIndex, shardCount, this::getLimits, store, new Scratch(), errors, timer, this::reportFailure);
+        heap = context.scratch().getHeap();
+        heap.attachShard(store.getAllocator(), timer::getRunningOperator, this::reportFailure);
         plans = new PlanManager(context, tables, reader, outboxes);
         control = new ShardControl(context, plans, configuration.backfillRowsPerStep(), planState.control());
         plans.restoreState(planState, isRescaled);
@@ -109,9 +115,14 @@ public final class Shard implements AutoCloseable {
         reader.recordErrors(listErrors());
     }
 
-    /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may backfill. */
+    /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may need all rows. */
     public boolean needsDeferredParts(StepInput input) {
-        return (input.catalog() != null
+        if (MissedUpdates.isCheckDue(getTimestamp(), input.timestamp())
+                && !tables.getMissedUpdates().getTable().isLoaded()) {
+            return true;
+        }
+        return (input.partCount() > 1
+                        || input.catalog() != null
                         || plans.isBackfilling()
                         || !input.control().failures().isEmpty())
                 && !tables.isLoaded();
@@ -144,18 +155,25 @@ public final class Shard implements AutoCloseable {
                 "timestamp=%s does not follow the last one, %s",
                 input.timestamp(),
                 getTimestamp());
+        Catalog previousCatalog = getLatestCatalog();
+        boolean wasReplayingRelease = control.isReplayingRelease();
+        countsMissedUpdates = !wasReplayingRelease && MissedUpdates.isCheckDue(getTimestamp(), input.timestamp());
         store.beginStep(input.timestamp());
         segments = configuration.shardIndex() == 0
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
                 : input.segments();
         control.beginStep(input);
+        if (!control.isReplayingRelease()) {
+            tables.getMissedUpdates().beginStep(previousCatalog, getLatestCatalog(), wasReplayingRelease);
+        }
+        inputPartCount = input.partCount();
 
         stageCount = plans.isBackfilling() ? BackfillScheduler.MIN_STAGE_COUNT : 0;
         for (Graph graph : plans.getGraphs()) {
             stageCount = Math.max(stageCount, graph.getStageCount());
         }
         nextStage = 0;
-        voteStageCount = 0;
+        extraStageCount = 0;
 
         return stageCount;
     }
@@ -185,22 +203,34 @@ public final class Shard implements AutoCloseable {
                 receiveSection(Section.readFrom(sections));
             }
         }
-        if (stage - voteStageCount == PhysicalNode.SOURCE_STAGE && vote != null && !vote.runRound(voteOutbox)) {
-            voteStageCount++;
-            return voteOutbox.takePayloads();
+        if (stage < inputPartCount - 1) {
+            routeSegments(extraOutbox);
+            extraStageCount++;
+            return extraOutbox.takePayloads();
         }
-        return runPlanStage(stage - voteStageCount);
+        if (stage - extraStageCount == PhysicalNode.SOURCE_STAGE && vote != null && !vote.runRound(extraOutbox)) {
+            extraStageCount++;
+            return extraOutbox.takePayloads();
+        }
+        return runPlanStage(stage - extraStageCount);
+    }
+
+    /** Sets this shard's segments of the next part of the input, which the next stage routes. */
+    public void setInputPart(List<InputSegment> partSegments) {
+        checkState(nextStage < inputPartCount, "stage=%s follows the last part of the input", nextStage);
+        segments = partSegments;
     }
 
     /** Returns whether a stage remains to be run. All shards have the same number of stages. */
     public boolean hasNextStage() {
-        return nextStage - voteStageCount < stageCount;
+        return nextStage - extraStageCount < stageCount;
     }
 
     private byte[] @Nullable [] runPlanStage(int stage) {
         Outbox outbox = outboxes.getOutbox(stage);
         if (stage == 0) {
             routeSegments(outbox);
+            announceMissedUpdates(outbox);
             control.planBackfill(outbox);
         } else if (stage == PhysicalNode.SOURCE_STAGE) {
             control.getBackfills().announceActivation(outbox);
@@ -236,6 +266,7 @@ public final class Shard implements AutoCloseable {
         control.finishStep();
         List<ViewError> viewErrors = listErrors();
         reader.recordErrors(viewErrors);
+        heap.finishStep();
         plans.releaseRetiredOperators();
         store.getPool().sweep();
         return new StepOutput(
@@ -358,6 +389,14 @@ public final class Shard implements AutoCloseable {
         segments = List.of();
     }
 
+    private void announceMissedUpdates(Outbox outbox) {
+        if (countsMissedUpdates && tables.getMissedUpdates().getTable().getRowCount() > 0) {
+            byte[] rowCounts = tables.getMissedUpdates().countRows();
+            outbox.broadcastSection(
+                    configuration.shardIndex(), Section.MISSED_UPDATE_COUNTS, body -> body.writeRaw(rowCounts));
+        }
+    }
+
     private WriteVote openVote() {
         if (vote == null) {
             vote = new WriteVote(tables, store.getPool(), configuration.shardIndex());
@@ -370,6 +409,7 @@ public final class Shard implements AutoCloseable {
             case Section.TABLE_CHANGES -> tables.receive(section.body());
             case Section.WRITE_TRANSACTION, Section.WRITE_CHANGES, Section.WRITE_VOTE ->
                 openVote().receiveSection(section);
+            case Section.MISSED_UPDATE_COUNTS -> tables.getMissedUpdates().addRowCounts(section.body());
             case Section.BACKFILL_DONE -> control.getBackfills().receiveReport(section.body());
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
@@ -27,7 +26,7 @@ public final class ShardRestorer implements AutoCloseable {
     /** @param manifests of one checkpoint, including all that overlap this shard's range */
     public ShardRestorer(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
         this.configuration = configuration;
-        this.store = new StateStore(new ValuePool(), configuration.memoryBudget());
+        this.store = new StateStore(configuration.memoryBudget());
         this.restorer = new CheckpointRestorer(store, configuration.getRange(), manifests);
     }
 

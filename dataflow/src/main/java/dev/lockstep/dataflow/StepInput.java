@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param segments this shard's share of the timestamp's segments; each is given to exactly one shard
  * @param catalog the catalog that is set at this timestamp, before its transactions; the same on all shards
  * @param control the log's decisions at this timestamp; the same on all shards
+ * @param partCount the number of parts in which the input is routed, of which {@code segments} is the first
  */
 public record StepInput(
         long timestamp,
         List<InputSegment> segments,
         @Nullable Catalog catalog,
-        ControlRecord control) {
+        ControlRecord control,
+        int partCount) {
+    public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog, ControlRecord control) {
+        this(timestamp, segments, catalog, control, 1);
+    }
+
     public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog) {
         this(timestamp, segments, catalog, ControlRecord.NONE);
     }

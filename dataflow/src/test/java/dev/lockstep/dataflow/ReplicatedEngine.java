@@ -160,10 +160,13 @@ final class ReplicatedEngine implements AutoCloseable {
 
     /** Reads a view with two columns from a random replica. */
     Multiset<List<Long>> readView(int viewId, long timestamp, ValuePool pool) {
-        Batch rows = new Batch(2);
+        return readColumns(viewId, List.of(0, 1), timestamp, pool);
+    }
+
+    Multiset<List<Long>> readColumns(int relationId, List<Integer> columns, long timestamp, ValuePool pool) {
+        Batch rows = new Batch(columns.size());
         for (Shard shard : getShards()) {
-            ReadRequest request =
-                    new ReadRequest(viewId, timestamp, Expressions.TRUE, List.of(0, 1), ReadRequest.START);
+            ReadRequest request = new ReadRequest(relationId, timestamp, Expressions.TRUE, columns, ReadRequest.START);
             for (long position = ReadRequest.START; position != ReadPage.END; ) {
                 ReadPage page = shard.read(request.withPosition(position));
                 page.appendTo(rows, pool);

@@ -85,6 +85,7 @@ public final class Gateway implements Backend {
         scanRouter = new ScanRouter(workers, timeline);
         snapshots = new SnapshotChooser(environment, sequencer::getHistory, catalogs, timeline);
         ingest = new IngestService(environment, sequencer, catalogs);
+        ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
         writeOutcomes = new WriteOutcomes(environment, workers);
         feeds = new FeedHub(
                 environment, new ClusterFeedSource(environment, catalogs, viewStates, cursors, workers, scanRouter));
@@ -206,6 +207,11 @@ public final class Gateway implements Backend {
         Supplier<RowScan> scan = Suppliers.memoize(() -> scanRouter.openScan(snapshot, request));
         return () ->
                 EventLoopCalls.callOnEventLoop(environment, () -> scan.get().fetchPages());
+    }
+
+    @Override
+    public long getWriteHeadroomBytes() {
+        return ingest.getAdmission().getComputedBytesLimit();
     }
 
     @Override

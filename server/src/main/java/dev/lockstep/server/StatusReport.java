@@ -115,7 +115,11 @@ public final class StatusReport {
             fields.put("health", formatConstant(worker.state()));
             fields.put("lag_ms", worker.lagMillis());
             fields.put("readable_window_ms", worker.readableWindowMillis());
-            fields.put("state_bytes", worker.stateBytes());
+            fields.put("state_bytes", worker.memory().stateBytes());
+            fields.put("spilled_bytes", worker.memory().spilledBytes());
+            fields.put("value_bytes", worker.memory().valueBytes());
+            fields.put("operator_heap_bytes", worker.memory().operatorHeapBytes());
+            fields.put("headroom_bytes", worker.memory().getHeadroomBytes());
             if (worker.address().equals(status.frontierHolder())) {
                 clusterFields.put("frontier_holder", fields.get("id"));
             }

@@ -101,7 +101,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 this);
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
-        threads = context.createThreads(layout, groupIndex, supervisor);
+        threads = context.createThreads(layout, groupIndex, supervisor, this::close);
         supervisor.updateTopology(topology);
         exchange = new Exchange(messenger, layout, groupIndex, start, configuration.exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
@@ -110,7 +110,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
         progress = new ProgressReporter(environment, this::reportProgress);
         driver = new StepDriver(
-                environment, threads, groupIndex * threads.size(), exchange, progress, this::completeStep);
+                environment, threads, groupIndex * threads.size(), exchange, inputs, progress, this::completeStep);
         history = new FeedHistory(
                 environment.getClock(),
                 blobs,
@@ -274,6 +274,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             return;
         }
         inputs.prefetchInput();
+        driver.resumeStep();
         TimestampRecord next = inputs.peekRecord();
         if (phase != Phase.RUNNING || next == null) {
             return;

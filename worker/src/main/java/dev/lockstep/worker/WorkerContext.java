@@ -32,8 +32,9 @@ record WorkerContext(
         return messenger.getEnvironment();
     }
 
-    /** Creates the threads of one group's shards. */
-    List<ShardThread> createThreads(Layout layout, int groupIndex, ReplicaSupervisor supervisor) {
+    /** Creates the threads of one group's shards. {@code corruptionListener} runs if one of them has discarded its state. */
+    List<ShardThread> createThreads(
+            Layout layout, int groupIndex, ReplicaSupervisor supervisor, Runnable corruptionListener) {
         List<ShardThread> threads = new ArrayList<>();
         for (int index = 0; index < layout.shardsPerGroup(); index++) {
             Executor executor = idleExecutors.isEmpty()
@@ -46,7 +47,8 @@ record WorkerContext(
                     ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())
                             .withLimits(configuration.dataflow().limits())
                             .withBackfillRowsPerStep(configuration.dataflow().backfillRowsPerStep()),
-                    supervisor));
+                    supervisor,
+                    corruptionListener));
         }
         return threads;
     }

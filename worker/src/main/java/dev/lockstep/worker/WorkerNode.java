@@ -4,7 +4,9 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.state.memory.HeapBudget;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.memory.MemoryUse;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
@@ -25,6 +27,7 @@ import dev.lockstep.worker.replay.OutcomeReader;
 import dev.lockstep.worker.replay.ReplayService;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.status.HeartbeatRelay;
+import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.ViewMonitor;
 import dev.lockstep.worker.status.WorkerStatus;
@@ -95,7 +98,7 @@ public final class WorkerNode {
                 descriptor.machine(),
                 configuration.threadCount(),
                 configuration.isSpare(),
-                budget.getResidentBytes() + budget.getSpilledBytes(),
+                MemoryStatus.measureBudget(budget),
                 replicas.values().stream().map(Replica::getStatus).toList());
     }
 
@@ -222,8 +225,15 @@ public final class WorkerNode {
     private void registerMetrics(MeterRegistry metrics) {
         MemoryBudget budget = context.configuration().memoryBudget();
         metrics.gauge("lockstep.worker.state.resident.bytes", budget, MemoryBudget::getResidentBytes);
-        metrics.gauge("lockstep.worker.state.undo.bytes", budget, MemoryBudget::getUndoBytes);
-        metrics.gauge("lockstep.worker.state.chunk.bytes", budget, MemoryBudget::getResidentColdBytes);
+        metrics.gauge("lockstep.worker.state.undo.bytes", budget, account -> account.getUsedBytes(MemoryUse.UNDO_LOGS));
+        metrics.gauge("lockstep.worker.state.chunk.bytes", budget, account -> account.getUsedBytes(MemoryUse.CHUNKS));
+        metrics.gauge("lockstep.worker.state.value.bytes", budget, account -> account.getUsedBytes(MemoryUse.VALUES));
+        metrics.gauge("lockstep.worker.state.buffer.bytes", budget, account -> account.getUsedBytes(MemoryUse.BUFFERS));
+        metrics.gauge(
+                "lockstep.worker.state.headroom.bytes",
+                budget,
+                account -> MemoryStatus.measureBudget(account).getHeadroomBytes());
+        metrics.gauge("lockstep.worker.operator.heap.bytes", budget.getHeap(), HeapBudget::getUsedBytes);
         metrics.gauge("lockstep.worker.state.spilled.bytes", budget, MemoryBudget::getSpilledBytes);
     }
 }

@@ -36,6 +36,13 @@ final class RoleOptions {
             description = "Worker: state beyond this goes to disk. Default: half of the memory.")
     private @Nullable Long memoryBudgetBytes;
 
+    @Option(
+            names = "--spill-limit",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Worker: growing writes are refused with this much on disk. Default: 90%% of the free space.")
+    private @Nullable Long spillLimitBytes;
+
     @Option(names = "--spare", description = "Worker: only replace failed workers.")
     private boolean isSpare;
 
@@ -105,8 +112,11 @@ final class RoleOptions {
             case SEQUENCER -> createSequencerSettings(sequencers);
             case LOG -> new RoleSettings.Log();
             case WORKER -> {
-                MemoryBudget budget =
-                        MemoryBudget.create(getMemoryBudgetBytes(), Files.createDirectories(dataDirectory));
+                MemoryBudget budget = MemoryBudget.create(
+                        getMemoryBudgetBytes(),
+                        MemoryBudget.getDefaultHeapLimitBytes(),
+                        spillLimitBytes != null ? spillLimitBytes : Long.MAX_VALUE,
+                        Files.createDirectories(dataDirectory));
                 yield new RoleSettings.Worker(WorkerConfiguration.createDefault(getThreadCount(), budget)
                         .withSpare(isSpare));
             }

@@ -4,10 +4,12 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ChunkBuffer;
 import dev.lockstep.dataflow.runtime.CountingSort;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -32,10 +34,12 @@ public final class ExchangeOperator extends StreamOperator {
     private final int shardCount;
     private final Outbox outbox;
     private final RunEncoder encoder;
+    private final HeapLedger.Charge charge;
     private final ChunkBuffer unsentRows;
     private final ChunkBuffer localRows;
     private final List<ByteReader> receivedRuns = new ArrayList<>();
     private int channel;
+    private long encodedBytes;
 
     public ExchangeOperator(OperatorContext context, Operator.Exchange exchange, Outboxes outboxes) {
         super(context);
@@ -47,6 +51,7 @@ public final class ExchangeOperator extends StreamOperator {
         shardCount = context.getShard().shardCount();
         outbox = outboxes.getOutbox(node.stage() - 1);
         encoder = outboxes.getEncoder();
+        charge = scratch.getHeap().openCharge(receivedRuns::clear);
         unsentRows = new ChunkBuffer(width, scratch);
         localRows = new ChunkBuffer(width, scratch);
     }
@@ -81,31 +86,35 @@ public final class ExchangeOperator extends StreamOperator {
     /** Accepts the body of a section from another shard; its array must stay unchanged until the step ends. */
     public void receiveSection(ByteReader body) {
         if (!hasFailed()) {
+            charge.setOwner(this);
+            charge.addBytes(body.getRemaining());
             receivedRuns.add(body);
         }
     }
 
     @Override
     protected void flush() {
+        charge.releaseAll();
         if (receivedRuns.isEmpty() && localRows.isEmpty()) {
             return;
         }
         Batch chunk = scratch.allocateBatch(width);
         localRows.drain(rows -> {
-            makeRoom(chunk, rows.getRowCount());
+            emitIfFull(chunk, rows.getRowCount());
             chunk.appendAll(rows);
         });
         for (ByteReader body : receivedRuns) {
             body.readVarint();
             body.readVarint();
-            makeRoom(chunk, new ByteReader(body.getArray(), body.getPosition(), body.getRemaining()).readVarintAsInt());
+            emitIfFull(
+                    chunk, new ByteReader(body.getArray(), body.getPosition(), body.getRemaining()).readVarintAsInt());
             encoder.getCodec().decodeBatch(body, chunk, pool);
         }
         receivedRuns.clear();
         emit(chunk);
     }
 
-    private void makeRoom(Batch chunk, int rowCount) {
+    private void emitIfFull(Batch chunk, int rowCount) {
         if (chunk.getRowCount() + rowCount > Scratch.CHUNK_ROWS) {
             emit(chunk);
             chunk.clear();
@@ -113,6 +122,12 @@ public final class ExchangeOperator extends StreamOperator {
     }
 
     private void sendChunk(Batch rows) {
+        charge.setOwner(this);
+        long valueBytes = Handles.sumByteCounts(rows, pool);
+        if (!charge.tryAddEncodedBytes(valueBytes)) {
+            return;
+        }
+        encodedBytes = 0;
         long mark = scratch.getMark();
         int count = rows.getRowCount();
         int[] ends = new int[shardCount];
@@ -126,6 +141,7 @@ public final class ExchangeOperator extends StreamOperator {
                 sendRun(from, ends[run] - from, (run + shardIndex + 1) % shardCount);
             }
         }
+        charge.tryAddEncodedBytes(encodedBytes - valueBytes);
         localRows.appendRows(sorted, remoteCount, count);
         scratch.release(mark);
         if (localRows.getRowCount() >= Scratch.CHUNK_ROWS) {
@@ -153,8 +169,11 @@ public final class ExchangeOperator extends StreamOperator {
     }
 
     private void sendRun(int from, int count, int destination) {
-        outbox.addSection(
-                destination, channel, body -> encoder.writeRun(from, count, writeShape(body, width, measureCount)));
+        outbox.addSection(destination, channel, body -> {
+            int start = body.getSize();
+            encoder.writeRun(from, count, writeShape(body, width, measureCount));
+            encodedBytes += body.getSize() - start;
+        });
     }
 
     /** Writes the start of a section's body. */

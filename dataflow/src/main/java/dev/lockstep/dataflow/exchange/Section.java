@@ -34,8 +34,11 @@ public record Section(int channel, ByteReader body) {
     /** What the sender has found in one round of evaluating the conditional transactions. */
     public static final int WRITE_VOTE = 6;
 
+    /** The sender's numbers of missed updates, by age. */
+    public static final int MISSED_UPDATE_COUNTS = 7;
+
     /** The lowest channel of an exchange operator. */
-    public static final int FIRST_EXCHANGE = 7;
+    public static final int FIRST_EXCHANGE = 8;
 
     public static Section readFrom(ByteReader payload) {
         return new Section(payload.readVarintAsInt(), payload.readSlice(payload.readInt()));

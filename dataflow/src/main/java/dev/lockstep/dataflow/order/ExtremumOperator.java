@@ -8,6 +8,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.AppendedRows;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
@@ -34,6 +35,8 @@ import java.util.function.IntToLongFunction;
  */
 public final class ExtremumOperator extends StreamOperator {
     private static final int MIN_CACHED_VALUES = 64;
+
+    private static final long CACHE_ENTRY_BYTES = 640;
     private static final int MAX_RETAINED_CHANGE_WORDS = 1 << 18;
     /** The state of a call during a timestamp: whether its stored extremum may have lost its last row. */
     private static final long STALE = 1;
@@ -51,6 +54,9 @@ public final class ExtremumOperator extends StreamOperator {
     private final LongArrayList changedGroups = new LongArrayList();
     /** By call and by the group's row id. */
     private final List<Int2ObjectMap<TopRows>> runnersUp = new ArrayList<>();
+
+    private final HeapLedger.Charge cacheCharge =
+            scratch.getHeap().openCharge(() -> runnersUp.replaceAll(_ -> new Int2ObjectOpenHashMap<>()));
 
     private boolean isInsertOnly;
 
@@ -209,7 +215,7 @@ public final class ExtremumOperator extends StreamOperator {
             appendCurrentRow(output, row);
         }
         if (!exists) {
-            runnersUp.forEach(cache -> cache.remove(row));
+            runnersUp.forEach(cache -> cacheCharge.addBytes(cache.remove(row) == null ? 0 : -CACHE_ENTRY_BYTES));
             groups.remove(row);
         }
     }
@@ -224,7 +230,8 @@ public final class ExtremumOperator extends StreamOperator {
         ArgumentReader values = new ArgumentReader(inputRows.getTable(), key, argumentColumns[call]);
         if (top != null) {
             top.finishChanges(values, TopRows::ignoreChange);
-        } else if (values.getSize() >= MIN_CACHED_VALUES) {
+        } else if (values.getSize() >= MIN_CACHED_VALUES && cacheCharge.hasCacheRoom(CACHE_ENTRY_BYTES)) {
+            cacheCharge.addBytes(CACHE_ENTRY_BYTES);
             top = new TopRows(orderings[call], 1, values);
             runnersUp.get(call).put(row, top);
         }

@@ -96,6 +96,11 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
     }
 
     @Override
+    long estimateSummaryBytes(long rowCount) {
+        return super.estimateSummaryBytes(rowCount < MIN_SORTED_ROWS ? 0 : rowCount * calls.size());
+    }
+
+    @Override
     Group createSummary(Partition partition) {
         return new Group();
     }

@@ -5,6 +5,7 @@ import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
@@ -45,12 +46,20 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     private static final int MAX_RETAINED_DELTA_ROWS = 1 << 16;
 
+    /** The summary of a partition of up to this size is cached only while the heap has room. */
+    private static final int MAX_OPTIONAL_ROWS = 256;
+
+    private static final long SUMMARY_OVERHEAD_BYTES = 256;
+    private static final long ROW_OVERHEAD_BYTES = 24;
+
     private final int[] partitionColumns;
     private final Arrangement state;
     private final RowAccumulator input;
     private final KeyTable partitionKeys;
     private final RowAccumulator output;
     private final Map<Partition.Key, S> cache = new HashMap<>();
+    private final HeapLedger.Charge cacheCharge = scratch.getHeap().openCharge(cache::clear);
+    private final HeapLedger.Charge deltaCharge = scratch.getHeap().openCharge(this::discardDelta);
     private Batch delta;
     private Batch outputChunk = new Batch(0);
 
@@ -73,6 +82,15 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Applies a partition's changes, which are now stored, to its summary, and calls {@link #addOutput}. */
     abstract void updateSummary(Partition partition, S summary);
+
+    /** Returns about the heap that the summary of a partition with {@code rowCount} rows takes. */
+    long estimateSummaryBytes(long rowCount) {
+        return SUMMARY_OVERHEAD_BYTES + rowCount * getRowBytes();
+    }
+
+    private long getRowBytes() {
+        return ROW_OVERHEAD_BYTES + (long) delta.getColumnCount() * Long.BYTES;
+    }
 
     final void addInput(Batch rows) {
         input.addRows(rows);
@@ -115,7 +133,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
         partition.setFirstRow(state.getTable().findGroup(key.words()));
         S summary = takeSummary(partition);
-        cacheSummary(partition, summary);
+        cacheSummary(partition, summary, partition.getSize());
         visitor.accept(partition, summary);
     }
 
@@ -129,13 +147,23 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     private S takeSummary(Partition partition) {
         S cached = partition.getSize() < MIN_CACHED_ROWS ? null : cache.remove(partition.getKey());
+        cacheCharge.addBytes(cached != null ? 0 : estimateSummaryBytes(partition.getSize()));
         return cached != null ? cached : createSummary(partition);
     }
 
-    private void cacheSummary(Partition partition, S summary) {
-        if (partition.getSize() >= MIN_CACHED_ROWS) {
+    /** Caches or drops the result of {@link #takeSummary}, which was called when the partition had {@code oldSize} rows. */
+    private void cacheSummary(Partition partition, S summary, int oldSize) {
+        long sizeBytes = estimateSummaryBytes(partition.getSize());
+        boolean isCached = partition.getSize() >= MIN_CACHED_ROWS
+                && (partition.getSize() > MAX_OPTIONAL_ROWS || cacheCharge.hasCacheRoom(sizeBytes));
+        if (isCached) {
             cache.put(partition.getKey(), summary);
         }
+        cacheCharge.addBytes((isCached ? sizeBytes : 0) - estimateSummaryBytes(oldSize));
+    }
+
+    private void discardDelta() {
+        delta = new Batch(delta.getColumnCount());
     }
 
     @Override
@@ -144,11 +172,16 @@ abstract class PartitionOperator<S> extends StreamOperator {
             return;
         }
         delta.clear();
-        input.drain(delta::appendAll);
+        input.drain(rows -> {
+            // A row is in the growing delta, and then also in a summary.
+            deltaCharge.addBytes(2 * getRowBytes() * rows.getRowCount());
+            delta.appendAll(rows);
+        });
         collectOutput(this::updateAllPartitions);
         if (delta.getRowCount() > MAX_RETAINED_DELTA_ROWS) {
-            delta = new Batch(delta.getColumnCount());
+            discardDelta();
         }
+        deltaCharge.releaseAll();
     }
 
     private void updateAllPartitions() {
@@ -195,7 +228,9 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
         state.prefetchRows(locatePartitions(keys, partitions), ends.length, MIN_CACHED_ROWS);
         List<S> summaries = new ArrayList<>(ends.length);
+        int[] oldSizes = scratch.allocateIndexes();
         for (Partition partition : partitions) {
+            oldSizes[summaries.size()] = partition.getSize();
             summaries.add(takeSummary(partition));
             prepareSummary(partition, summaries.getLast());
         }
@@ -204,7 +239,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         for (int index = 0; index < ends.length; index++) {
             Partition partition = partitions.get(index);
             updateSummary(partition, summaries.get(index));
-            cacheSummary(partition, summaries.get(index));
+            cacheSummary(partition, summaries.get(index), oldSizes[index]);
         }
     }
 

@@ -42,6 +42,13 @@ public sealed class TopKOperator extends PartitionOperator<TopKOperator.Prefixes
     }
 
     @Override
+    long estimateSummaryBytes(long rowCount) {
+        long skippedCount = Math.min(rowCount, topK.offset());
+        long includedCount = isUnlimited ? 0 : Math.min(rowCount, topK.offset() + topK.limit());
+        return super.estimateSummaryBytes(skippedCount + includedCount + TopRows.INITIAL_RESERVE);
+    }
+
+    @Override
     protected void accept(int inputIndex, Batch rows) {
         Batch orderable = topK.keepErrors()
                 ? Batches.removeErrorRows(rows, sortColumns, scratch, (error, row) -> emitInputRow(rows, row))

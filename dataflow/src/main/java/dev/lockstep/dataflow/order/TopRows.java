@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * doubles until it is a fixed fraction of the partition; a scan therefore costs amortized constant time per change.
  */
 final class TopRows {
-    private static final int INITIAL_RESERVE = 8;
+    static final int INITIAL_RESERVE = 8;
     private static final int ROWS_PER_RESERVED_ROW = 8;
 
     private final RowOrdering ordering;

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -14,6 +15,8 @@ import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
@@ -86,6 +89,9 @@ public final class ShardReader {
      *     old, UNDEFINED_TABLE if the relation does not exist at it, or the error of a row for which the filter fails
      */
     public ReadPage read(ReadRequest request) {
+        if (isReadableAtHorizon(request)) {
+            return read(selectEarlierMissedUpdates(request));
+        }
         checkTimestamp(request.timestamp());
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
             case KeylessTable table ->
@@ -105,6 +111,33 @@ public final class ShardReader {
                 .<Expression>map(column -> new Expression.ColumnReference(
                         column, table.columns().get(column).type()))
                 .toList();
+    }
+
+    /** Returns whether a request is for missed updates from before a restore, none of which have been deleted since. */
+    private boolean isReadableAtHorizon(ReadRequest request) {
+        return request.relationId() == TableDefinition.MISSED_UPDATES.id()
+                && request.timestamp() < store.getHorizon()
+                && request.timestamp() >= store.getTimestamp() - StateStore.HISTORY_MILLIS
+                && !tables.getMissedUpdates().hasDeletionAfter(request.timestamp());
+    }
+
+    /** The table's first column is the timestamp at which the row was added. */
+    private ReadRequest selectEarlierMissedUpdates(ReadRequest request) {
+        Expression isEarlier = new Expression.Call(
+                ScalarFunction.LESS_OR_EQUAL,
+                List.of(
+                        new Expression.ColumnReference(0, DataType.BIGINT),
+                        new Expression.Literal(request.timestamp(), DataType.BIGINT)),
+                DataType.BOOLEAN);
+        Expression filter = Expressions.and(isEarlier, Expressions.bindNow(request.filter(), request.timestamp()));
+        return new ReadRequest(
+                request.relationId(),
+                store.getHorizon(),
+                filter,
+                request.columns(),
+                request.position(),
+                request.keys(),
+                request.keepsFailingRows());
     }
 
     private void checkTimestamp(long timestamp) {

@@ -34,6 +34,7 @@ public final class IngestService {
     final CatalogCache catalogs;
     final IngestMemory memory = new IngestMemory();
     final BlobWriter blobWriter;
+    final WriteAdmission admission;
     final RetryHasher retryHasher;
     final SequencerClient sequencer;
 
@@ -52,6 +53,7 @@ public final class IngestService {
         this.environment = environment;
         this.sequencer = sequencer;
         this.catalogs = catalogs;
+        this.admission = new WriteAdmission(environment);
         this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
         this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
         this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
@@ -122,6 +124,10 @@ public final class IngestService {
             }
             return droppedTableLoad.thenCompose(_ -> loadDroppedTables(catalog));
         });
+    }
+
+    public WriteAdmission getAdmission() {
+        return admission;
     }
 
     /** Returns the number of transactions that this gateway has saved since it started. */

@@ -176,6 +176,9 @@ public final class IngestStream {
         if (entry.refusal == null) {
             entry.refusal = validationFailure != null ? validationFailure : service.findOverload();
         }
+        if (entry.refusal == null) {
+            entry.refusal = service.admission.admitSegment(segment.bytes(), entry.sizeBytes, isLast);
+        }
         if (entry.refusal != null && resolver == null) {
             addRefusal(entry.refusal);
             return completedFuture(null);

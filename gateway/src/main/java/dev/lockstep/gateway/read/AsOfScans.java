@@ -1,14 +1,10 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ReadRouting;
-import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.physical.PhysicalPlan;
@@ -16,7 +12,6 @@ import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.worker.client.WorkerClient;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -97,22 +92,11 @@ final class AsOfScans {
                     laterRequest -> router.openLiveScan(later, laterRequest));
         }
         if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
-            return router.openLiveScan(later, selectEarlierMissedUpdates(request, later.timestamp()));
+            // The shards reconstruct this table themselves, as far as that is possible.
+            return router.openLiveScan(snapshot, request);
         }
         OptionalLong partitionHash = ReadRouting.findPartitionHash(catalog, PhysicalPlan.EMPTY, request);
         return new WorkerScan(position ->
                 position == null ? workers.startReplayScan(request, partitionHash) : workers.continueScan(position));
-    }
-
-    /** That table only grows, and its first column is the timestamp at which the row was added. */
-    private static ReadRequest selectEarlierMissedUpdates(ReadRequest request, long laterTimestamp) {
-        Expression isEarlier = new Expression.Call(
-                ScalarFunction.LESS_OR_EQUAL,
-                List.of(
-                        new Expression.ColumnReference(0, DataType.BIGINT),
-                        new Expression.Literal(request.timestamp(), DataType.BIGINT)),
-                DataType.BOOLEAN);
-        Expression filter = Expressions.and(isEarlier, Expressions.bindNow(request.filter(), request.timestamp()));
-        return new ReadRequest(request.relationId(), laterTimestamp, filter, request.columns(), request.position());
     }
 }

@@ -91,18 +91,9 @@ public final class MemoryBudget implements AutoCloseable {
         return residentBytes.get();
     }
 
-    /** Returns the part of {@link #getResidentBytes} that holds the rows of large keyless tables. */
-    public long getResidentColdBytes() {
-        return residentColdBytes.get();
-    }
-
     /** Returns the bytes of one use, in memory or spilled. */
     public long getUsedBytes(MemoryUse use) {
         return bytesByUse.get(use.ordinal());
-    }
-
-    public long getUndoBytes() {
-        return getUsedBytes(MemoryUse.UNDO_LOGS);
     }
 
     public long getLimitBytes() {

@@ -39,6 +39,8 @@ public final class CoordinatorClient {
             RpcType.of(350, Lane.LIVE, TopologyRequest.class, TopologyUpdate.class);
     static final RpcType<Empty, WorkerClusterStatus> GET_STATUS =
             RpcType.of(351, Lane.LIVE, Empty.class, WorkerClusterStatus.class);
+    static final RpcType<Empty, WriteCapacity> GET_WRITE_CAPACITY =
+            RpcType.of(390, Lane.LIVE, Empty.class, WriteCapacity.class);
     static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
@@ -80,6 +82,10 @@ public final class CoordinatorClient {
 
     public CompletableFuture<WorkerClusterStatus> getClusterStatus() {
         return callLeader(GET_STATUS, new Empty());
+    }
+
+    public CompletableFuture<WriteCapacity> getWriteCapacity() {
+        return callLeader(GET_WRITE_CAPACITY, new Empty());
     }
 
     /** Returns a retained checkpoint at or before {@code timestamp}, or fails with {@code TIMESTAMP_COMPACTED}. */

@@ -2,6 +2,7 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.transport.Address;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.ViewStatus;
@@ -44,6 +45,15 @@ final class StatusBuilder {
                 describeViews());
     }
 
+    WriteCapacity buildWriteCapacity() {
+        return serving.getWorkers().stream()
+                .map(health::findWorker)
+                .filter(Objects::nonNull)
+                .map(worker -> new WriteCapacity(worker.address(), worker.memory(), serving.getGroupCount()))
+                .min(Comparator.comparingLong(WriteCapacity::getHeadroomBytes))
+                .orElse(WriteCapacity.UNKNOWN);
+    }
+
     private WorkerClusterStatus.Worker describeWorker(Address address) {
         int groupIndex = serving.findGroup(address);
         WorkerStatus worker = health.findWorker(address);
@@ -55,7 +65,7 @@ final class StatusBuilder {
                 replica == null ? 0 : replica.completedTimestamp(),
                 replica == null || replica.lagMillis() == Long.MAX_VALUE ? 0 : replica.lagMillis(),
                 replica == null ? 0 : replica.readableWindowMillis(),
-                worker == null ? 0 : worker.stateBytes());
+                worker == null ? MemoryStatus.UNKNOWN : worker.memory());
     }
 
     private State getState(Address worker, boolean isMember) {

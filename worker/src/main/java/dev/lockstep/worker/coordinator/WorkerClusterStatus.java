@@ -1,6 +1,7 @@
 package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.ViewStatus;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +33,7 @@ public record WorkerClusterStatus(
             long completedTimestamp,
             long lagMillis,
             long readableWindowMillis,
-            long stateBytes) {}
+            MemoryStatus memory) {}
 
     /** What a worker is doing. */
     public enum State {

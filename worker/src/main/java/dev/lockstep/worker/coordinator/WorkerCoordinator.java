@@ -105,6 +105,8 @@ public final class WorkerCoordinator {
             }
             return TopologyUpdate.forReceiver(topology, request.knownVersion());
         });
+        registerQuery(
+                CoordinatorClient.GET_WRITE_CAPACITY, _ -> new StatusBuilder(topology, health).buildWriteCapacity());
         registerQuery(CoordinatorClient.GET_STATUS, _ -> new StatusBuilder(topology, health).buildStatus());
         registerQuery(
                 CoordinatorClient.FIND_REPLAY_BASE, timestamp -> CheckpointRetention.findBase(replayBases, timestamp));

@@ -6,39 +6,51 @@ import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.TimestampRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Assigns each change segment of a timestamp to the shard that decodes it, as a function of the record alone.
  *
  * <p>The segments are cut into runs of nearly equal bytes, one for each shard. Runs are contiguous, so that neighbors
  * in a blob are fetched together, and rotate with the timestamp, so that small timestamps load all shards evenly.
+ * The input of a large timestamp is first cut into parts, which are read and routed one after the other.
  */
 final class InputAssignment {
+    private static final long PART_BYTES_PER_GROUP = 16 << 20;
+
+    /** Bounds what one worker receives if all keys of a part are its own. */
+    private static final long MAX_PART_BYTES = 64 << 20;
+
     /** A segment, with its position in the timestamp and the number of its leading transactions to skip. */
     record AssignedSegment(int shardIndex, int order, BlobSlice slice, int skipCount) {}
 
     private InputAssignment() {}
 
-    /** Returns the segments of the {@code ownedCount} shards from {@code firstShard}, in order. */
-    static List<AssignedSegment> assignSegments(
+    /** Returns, for each part, the segments of the {@code ownedCount} shards from {@code firstShard}, in order. */
+    static List<List<AssignedSegment>> assignSegments(
             TimestampRecord record, int shardCount, int firstShard, int ownedCount) {
         long totalBytes = 1
                 + record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum();
+        long partCount =
+                Math.ceilDiv(totalBytes, Math.min(MAX_PART_BYTES, PART_BYTES_PER_GROUP * (shardCount / ownedCount)));
         int rotation = Hashing.getRangeIndex(Hashing.combine(Hashing.SEED, record.timestamp()), shardCount);
-        List<AssignedSegment> segments = new ArrayList<>();
+        List<List<AssignedSegment>> parts = Stream.<List<AssignedSegment>>generate(ArrayList::new)
+                .limit(partCount)
+                .toList();
         long offsetBytes = 0;
         int order = 0;
         for (InputEntry entry : record.entries()) {
             for (BlobSlice slice : entry.chunks()) {
-                int shard =
-                        (int) (((offsetBytes + slice.length() / 2) * shardCount / totalBytes + rotation) % shardCount);
+                long run = (offsetBytes + slice.length() / 2) * shardCount * partCount / totalBytes;
+                int shard = (int) ((run + rotation) % shardCount);
                 if (shard >= firstShard && shard < firstShard + ownedCount) {
-                    segments.add(new AssignedSegment(shard, order, slice, entry.skipCount()));
+                    parts.get((int) (run / shardCount))
+                            .add(new AssignedSegment(shard, order, slice, entry.skipCount()));
                 }
                 offsetBytes += slice.length();
                 order++;
             }
         }
-        return segments;
+        return parts;
     }
 }

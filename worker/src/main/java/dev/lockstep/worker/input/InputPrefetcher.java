@@ -19,17 +19,17 @@ public final class InputPrefetcher {
     private static final int MAX_READ_BYTES = 1 << 20;
     private static final int MAX_CONCURRENT_READS = 12;
 
-    /** A record with the segments that this group's shards decode, in no particular order. */
-    public record Input(TimestampRecord record, List<FetchedSegment> segments) {}
+    /** A record with the segments of one part of its input that this group's shards decode, in no particular order. */
+    public record Input(TimestampRecord record, int partIndex, int partCount, List<FetchedSegment> segments) {}
 
     private static final class PendingInput {
         final Input input;
-        final int segmentCount;
+        final List<AssignedSegment> segments;
         final long sizeBytes;
 
-        PendingInput(TimestampRecord record, List<AssignedSegment> segments) {
-            this.input = new Input(record, new ArrayList<>());
-            this.segmentCount = segments.size();
+        PendingInput(TimestampRecord record, List<List<AssignedSegment>> parts, int partIndex) {
+            this.input = new Input(record, partIndex, parts.size(), new ArrayList<>());
+            this.segments = parts.get(partIndex);
             this.sizeBytes = segments.stream()
                     .mapToLong(segment -> segment.slice().length())
                     .sum();
@@ -59,6 +59,7 @@ public final class InputPrefetcher {
     private final int shardsPerGroup;
     private final Runnable listener;
     private final Deque<PendingInput> pendingInputs = new ArrayDeque<>();
+    private final Deque<PendingInput> unreadParts = new ArrayDeque<>();
     private final Deque<Read> queuedReads = new ArrayDeque<>();
     private long prefetchedBytes;
     private int activeReadCount;
@@ -76,24 +77,28 @@ public final class InputPrefetcher {
     /** Starts the reads of the records that have arrived, as far as the limits allow. */
     public void prefetchInput() {
         while (pendingInputs.size() < MAX_TIMESTAMP_COUNT && prefetchedBytes < MAX_PREFETCHED_BYTES) {
-            TimestampRecord record = records.pollRecord();
-            if (record == null) {
+            if (unreadParts.isEmpty() && !splitNextRecord()) {
                 break;
             }
-            queueReads(record);
+            queueReads(unreadParts.remove());
         }
         while (activeReadCount < MAX_CONCURRENT_READS && !queuedReads.isEmpty()) {
             startRead(queuedReads.remove());
         }
     }
 
-    /** Returns the next record, or null until it has arrived and its input is complete. */
+    /** Returns the next record, or null until it has arrived and the first part of its input is complete. */
     public @Nullable TimestampRecord peekRecord() {
-        PendingInput next = pendingInputs.peek();
-        return next == null || next.input.segments.size() < next.segmentCount ? null : next.input.record;
+        return hasInput() && pendingInputs.element().input.partIndex == 0 ? pendingInputs.element().input.record : null;
     }
 
-    /** Removes the input of the record that {@link #peekRecord} has returned. */
+    /** Returns whether the next part of the input is complete. */
+    public boolean hasInput() {
+        PendingInput next = pendingInputs.peek();
+        return next != null && next.input.segments.size() == next.segments.size();
+    }
+
+    /** Removes the next part of the input, which must be complete. */
     public Input takeInput() {
         PendingInput next = pendingInputs.remove();
         prefetchedBytes -= next.sizeBytes;
@@ -101,13 +106,24 @@ public final class InputPrefetcher {
         return next.input;
     }
 
-    private void queueReads(TimestampRecord record) {
-        List<AssignedSegment> segments = InputAssignment.assignSegments(record, shardCount, firstShard, shardsPerGroup);
-        PendingInput pending = new PendingInput(record, segments);
+    /** Queues the parts of the next record, and returns false if none has arrived. */
+    private boolean splitNextRecord() {
+        TimestampRecord record = records.pollRecord();
+        if (record != null) {
+            List<List<AssignedSegment>> parts =
+                    InputAssignment.assignSegments(record, shardCount, firstShard, shardsPerGroup);
+            for (int index = 0; index < parts.size(); index++) {
+                unreadParts.add(new PendingInput(record, parts, index));
+            }
+        }
+        return record != null;
+    }
+
+    private void queueReads(PendingInput pending) {
         pendingInputs.add(pending);
         prefetchedBytes += pending.sizeBytes;
         Read read = null;
-        for (AssignedSegment segment : segments) {
+        for (AssignedSegment segment : pending.segments) {
             if (read == null || !read.canAppend(segment.slice())) {
                 read = new Read(pending.input, new ArrayList<>());
                 queuedReads.add(read);

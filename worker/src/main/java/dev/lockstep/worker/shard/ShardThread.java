@@ -16,6 +16,7 @@ import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.PartQueue;
+import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.transport.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,6 +52,7 @@ public final class ShardThread {
     private final Executor executor;
     private final ShardConfiguration configuration;
     private final ReplicaSupervisor supervisor;
+    private final Runnable corruptionListener;
     private volatile boolean isStepWaiting;
     private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
@@ -86,7 +88,9 @@ public final class ShardThread {
             Environment environment,
             Executor executor,
             ShardConfiguration configuration,
-            ReplicaSupervisor supervisor) {
+            ReplicaSupervisor supervisor,
+            Runnable corruptionListener) {
+        this.corruptionListener = corruptionListener;
         this.supervisor = supervisor;
         this.environment = environment;
         this.executor = executor;
@@ -168,10 +172,10 @@ public final class ShardThread {
 
     /** Lets a stage that waits for a decision check again. */
     public void resumeStage() {
-        executor.execute(this::retryBlockedStage);
+        execute(this::retryBlockedStage);
     }
 
-    /** Runs {@code task} before any step that is begun later. No step may be in progress. */
+    /** Runs {@code task} before any stage that is started later. No stage may be in progress. */
     public void runBeforeNextStep(Consumer<Shard> task) {
         submitTask(
                 () -> {
@@ -183,7 +187,7 @@ public final class ShardThread {
 
     /** Repeats {@code slice}, behind whatever else is queued and also within a step, until it returns a result. */
     public <T> void runSlices(Supplier<Optional<T>> slice, Consumer<T> receiver) {
-        executor.execute(() -> {
+        execute(() -> {
             if (!isClosed) {
                 slice.get()
                         .ifPresentOrElse(
@@ -196,7 +200,7 @@ public final class ShardThread {
     /** Runs {@code task} between steps. A {@link LockstepException} fails the future; after closing, it never completes. */
     public <T> CompletableFuture<T> runRead(Function<Shard, T> task, boolean isUrgent) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        executor.execute(() -> {
+        execute(() -> {
             (isUrgent ? urgentReads : otherReads).add(() -> {
                 try {
                     T value = task.apply(getShard());
@@ -213,7 +217,7 @@ public final class ShardThread {
     /** Drops all pending work, queues freeing the state, and passes the thread to {@code receiver} for reuse. */
     public void close(Consumer<Executor> receiver) {
         isClosed = true;
-        executor.execute(this::freeState);
+        execute(this::freeState);
         receiver.accept(executor);
     }
 
@@ -263,7 +267,7 @@ public final class ShardThread {
     /** {@code attempt} returns null if it is blocked, and is then repeated after each deferred part. */
     private void submitStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
         isStageWaiting = true;
-        executor.execute(() -> attemptStage(attempt, receiver));
+        execute(() -> attemptStage(attempt, receiver));
     }
 
     private void attemptStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
@@ -284,7 +288,9 @@ public final class ShardThread {
             }
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError cause) {
             FailureProposal proposal = getShard().getControl().describeCrash(cause);
-            if (proposal == null || LockstepException.from(cause).getCode() == ErrorCode.DATA_CORRUPTED) {
+            if (proposal == null
+                    || cause instanceof CorruptStateException
+                    || LockstepException.from(cause).getCode() == ErrorCode.DATA_CORRUPTED) {
                 throw cause;
             }
             abandonStep(proposal, cause);
@@ -308,8 +314,29 @@ public final class ShardThread {
         }
     }
 
-    private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
+    /** Runs {@code task} on the shard's thread. If it finds the state corrupt, no later task uses that. */
+    private void execute(Runnable task) {
         executor.execute(() -> {
+            try {
+                task.run();
+            } catch (CorruptStateException corruption) {
+                LOGGER.error(
+                        "Discarding the corrupt state of shard={}: {}",
+                        configuration.shardIndex(),
+                        corruption.getMessage());
+                isClosed = true;
+                freeState();
+                environment
+                        .getMetrics()
+                        .counter("lockstep.worker.state.corruptions")
+                        .increment();
+                environment.getScheduler().execute(corruptionListener);
+            }
+        });
+    }
+
+    private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
+        execute(() -> {
             if (!isClosed) {
                 T value = task.get();
                 runOnEventLoop(() -> receiver.accept(value));

@@ -16,6 +16,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.Parcel;
 import dev.lockstep.worker.input.FetchedSegment;
+import dev.lockstep.worker.input.InputPrefetcher;
 import dev.lockstep.worker.input.InputPrefetcher.Input;
 import dev.lockstep.worker.shard.ShardThread.FinishedStep;
 import dev.lockstep.worker.shard.ShardThread.StageResult;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class StepDriver {
     private final List<ShardThread> threads;
     private final int firstShard;
     private final Exchange exchange;
+    private final InputPrefetcher inputs;
     private final ProgressReporter progress;
     private final BiConsumer<TimestampRecord, List<FinishedStep>> listener;
     private final Timer computeTimer;
@@ -51,9 +54,13 @@ public final class StepDriver {
     private final MovingAverage activeMicros = new MovingAverage();
     private @Nullable Step step;
 
+    /** Continues a step that waits for the next part of its input. */
+    private @Nullable Consumer<Input> inputReceiver;
+
     /** One thread at a time advances a step: the shard that ends a stage last, or the event loop that it hands over to. */
     private final class Step {
         final TimestampRecord record;
+        final int inputPartCount;
         final StageResult[] results = new StageResult[threads.size()];
         final AtomicInteger resultCount = new AtomicInteger();
         final StepTrace trace = new StepTrace(clock);
@@ -61,8 +68,9 @@ public final class StepDriver {
 
         volatile @Nullable Catalog catalog;
 
-        Step(TimestampRecord record) {
-            this.record = record;
+        Step(Input input) {
+            this.record = input.record();
+            this.inputPartCount = input.partCount();
         }
 
         synchronized void applyDifference(Catalog base, StoredCatalog change) {
@@ -105,9 +113,29 @@ public final class StepDriver {
         private void startNextStage(IntFunction<Stream<byte[]>> inboxByShard) {
             trace.endExchange();
             int nextStage = ++stage;
-            if (nextStage == 1) {
+            if (nextStage == inputPartCount) {
                 runOnEventLoop(() -> progress.handleFirstExchange(record.timestamp()));
             }
+            if (nextStage < inputPartCount) {
+                runOnEventLoop(() -> awaitInputPart(() -> runStage(nextStage, inboxByShard)));
+            } else {
+                runStage(nextStage, inboxByShard);
+            }
+        }
+
+        private void awaitInputPart(Runnable continuation) {
+            inputReceiver = input -> {
+                for (int index = 0; index < threads.size(); index++) {
+                    int shardIndex = firstShard + index;
+                    threads.get(index)
+                            .runBeforeNextStep(shard -> shard.setInputPart(selectSegments(input, shardIndex)));
+                }
+                continuation.run();
+            };
+            resumeStep();
+        }
+
+        private void runStage(int nextStage, IntFunction<Stream<byte[]>> inboxByShard) {
             for (int index = 0; index < threads.size(); index++) {
                 int threadIndex = index;
                 List<byte[]> inbox = inboxByShard.apply(firstShard + index).toList();
@@ -145,16 +173,27 @@ public final class StepDriver {
             List<ShardThread> threads,
             int firstShard,
             Exchange exchange,
+            InputPrefetcher inputs,
             ProgressReporter progress,
             BiConsumer<TimestampRecord, List<FinishedStep>> listener) {
         this.clock = environment.getClock();
         this.threads = threads;
         this.firstShard = firstShard;
         this.exchange = exchange;
+        this.inputs = inputs;
         this.progress = progress;
         this.listener = listener;
         this.computeTimer = environment.getMetrics().timer("lockstep.worker.step.compute");
         this.exchangeTimer = environment.getMetrics().timer("lockstep.worker.step.exchange");
+    }
+
+    /** Continues a step that waits for a part of its input, if that has been read. */
+    public void resumeStep() {
+        Consumer<Input> receiver = inputReceiver;
+        if (receiver != null && inputs.hasInput()) {
+            inputReceiver = null;
+            receiver.accept(inputs.takeInput());
+        }
     }
 
     public boolean isIdle() {
@@ -168,7 +207,7 @@ public final class StepDriver {
 
     public void startStep(Input input, ControlRecord control) {
         checkState(step == null, "a step is in progress");
-        Step started = new Step(input.record());
+        Step started = new Step(input);
         step = started;
         StoredCatalog change = input.record().catalog();
         if (change != null) {
@@ -187,7 +226,12 @@ public final class StepDriver {
 
     private static StepInput decodeInput(
             Input input, @Nullable Catalog catalog, int shardIndex, ControlRecord control) {
-        List<InputSegment> segments = input.segments().stream()
+        return new StepInput(
+                input.record().timestamp(), selectSegments(input, shardIndex), catalog, control, input.partCount());
+    }
+
+    private static List<InputSegment> selectSegments(Input input, int shardIndex) {
+        return input.segments().stream()
                 .filter(segment -> segment.shardIndex() == shardIndex)
                 .sorted(Comparator.comparingInt(FetchedSegment::order))
                 .map(segment -> new InputSegment(
@@ -195,7 +239,5 @@ public final class StepDriver {
                         ChangeSegment.wrap(segment.bytes(), segment.offset(), segment.length()),
                         segment.skipCount()))
                 .toList();
-
-        return new StepInput(input.record().timestamp(), segments, catalog, control);
     }
 }

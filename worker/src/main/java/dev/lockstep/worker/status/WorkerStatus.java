@@ -15,7 +15,7 @@ public record WorkerStatus(
         String machine,
         int threadCount,
         boolean isSpare,
-        long stateBytes,
+        MemoryStatus memory,
         List<ReplicaStatus> replicas) {
     public @Nullable ReplicaStatus findReplica(long generation) {
         for (ReplicaStatus replica : replicas) {

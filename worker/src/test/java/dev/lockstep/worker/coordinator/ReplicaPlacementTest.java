@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayList;
@@ -37,6 +38,6 @@ class ReplicaPlacementTest {
     }
 
     private static WorkerStatus createWorker(String zone, String machine, int port, boolean isSpare) {
-        return new WorkerStatus(new Address(machine, port), zone, machine, 1, isSpare, 0, List.of());
+        return new WorkerStatus(new Address(machine, port), zone, machine, 1, isSpare, MemoryStatus.UNKNOWN, List.of());
     }
 }

@@ -1,0 +1,16 @@
+package dev.lockstep.worker.coordinator;
+
+import com.google.common.math.LongMath;
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.MemoryStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The account of the serving worker with the least headroom, which is null if no worker has reported. */
+public record WriteCapacity(@Nullable Address worker, MemoryStatus memory, int groupCount) {
+    public static final WriteCapacity UNKNOWN = new WriteCapacity(null, MemoryStatus.UNKNOWN, 0);
+
+    /** Returns the bytes by which one replica of the state may still grow, if the growth is spread evenly over the groups. */
+    public long getHeadroomBytes() {
+        return worker == null ? Long.MAX_VALUE : LongMath.saturatedMultiply(memory.getHeadroomBytes(), groupCount);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.lockstep.worker.status;
+
+import com.google.common.math.LongMath;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.memory.MemoryUse;
+
+/**
+ * A worker's memory account.
+ *
+ * @param stateBytes all state outside the Java heap, of which {@code spilledBytes} are on disk and {@code valueBytes} are interned values
+ * @param operatorHeapBytes what the operators hold on the Java heap
+ */
+public record MemoryStatus(
+        long stateBytes,
+        long spilledBytes,
+        long valueBytes,
+        long operatorHeapBytes,
+        long budgetBytes,
+        long spillLimitBytes) {
+    public static final MemoryStatus UNKNOWN = new MemoryStatus(0, 0, 0, 0, 0, 0);
+
+    public static MemoryStatus measureBudget(MemoryBudget budget) {
+        return new MemoryStatus(
+                budget.getResidentBytes() + budget.getSpilledBytes(),
+                budget.getSpilledBytes(),
+                budget.getUsedBytes(MemoryUse.VALUES),
+                budget.getHeap().getUsedBytes(),
+                budget.getLimitBytes(),
+                budget.getSpillLimitBytes());
+    }
+
+    /** Returns the bytes by which the state may still grow. */
+    public long getHeadroomBytes() {
+        return Math.max(0, LongMath.saturatedAdd(budgetBytes, spillLimitBytes) - stateBytes);
+    }
+}
