@@ -8,6 +8,7 @@ import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.query.write.PendingWrites;
@@ -23,6 +24,8 @@ final class PendingCatalog {
 
     /** A check that outlasts the pause of all input this often is too slow to succeed. */
     private static final int MAX_EXPIRED_PAUSE_COUNT = 3;
+
+    private static final DefinitionLimits DEFINITION_LIMITS = new DefinitionLimits();
 
     private final Backend backend;
     private final Waiter waiter;
@@ -149,6 +152,7 @@ final class PendingCatalog {
     private ChangeCatalog bind(Function<Catalog, ChangeCatalog> statement) {
         ChangeCatalog change = statement.apply(catalog);
         if (change.catalog() != null) {
+            DEFINITION_LIMITS.checkGrowth(catalog, change.catalog());
             catalog = change.catalog();
         }
         return change;

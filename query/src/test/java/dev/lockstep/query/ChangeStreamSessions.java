@@ -23,7 +23,9 @@ final class ChangeStreamSessions {
 
     private static TransactionWriter removeHeaders(Object writer) {
         return Reflection.newProxy(TransactionWriter.class, (_, method, arguments) -> {
-            arguments[0] = ((ChangeSegment) arguments[0]).withHeader(null);
+            if (arguments[0] instanceof ChangeSegment chunk) {
+                arguments[0] = chunk.withHeader(null);
+            }
             return method.invoke(writer, arguments);
         });
     }

@@ -226,6 +226,15 @@ final class SqlSessionTest {
     }
 
     @Test
+    void limitsTheSizeOfDefinitions() {
+        String creation = "CREATE VIEW large_%d AS SELECT repeat('x', 3000000) FROM accounts";
+        IntStream.range(0, 11).forEach(index -> run(creation.formatted(index)));
+
+        assertFails(creation.formatted(11), ErrorCode.LIMIT_EXCEEDED);
+        run("DROP VIEW large_0; " + creation.formatted(11));
+    }
+
+    @Test
     void explainsSharedOperators() {
         assertThat(String.join("\n", run("EXPLAIN SELECT sum(balance) FROM accounts")))
                 .contains("Aggregate", "shared");

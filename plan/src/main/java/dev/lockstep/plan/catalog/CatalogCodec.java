@@ -160,7 +160,7 @@ public final class CatalogCodec {
         return next.setPhysicalPlan(plan, groups).build();
     }
 
-    private static void writeRelation(Catalog.RelationEntry entry, ByteWriter writer) {
+    static void writeRelation(Catalog.RelationEntry entry, ByteWriter writer) {
         switch (entry.relation()) {
             case CatalogTable table -> table.writeTo(writer);
             case CatalogView view -> view.writeTo(writer);

@@ -9,9 +9,11 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What a server stores to check a password by SCRAM-SHA-256 (RFC 7677). The password itself is never stored. */
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
@@ -58,6 +60,20 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
     public boolean matchesPassword(String password) {
         return !password.isEmpty()
                 && MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ScramVerifier verifier
+                && iterationCount == verifier.iterationCount
+                && Arrays.equals(salt, verifier.salt)
+                && Arrays.equals(storedKey, verifier.storedKey)
+                && Arrays.equals(serverKey, verifier.serverKey);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(salt);
     }
 
     void writeTo(ByteWriter writer) {

@@ -1,0 +1,79 @@
+package dev.lockstep.plan.catalog;
+
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.plan.collection.PersistentMap;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Limits the heap that the definitions of tables and views take on every gateway and worker. Thread-safe. */
+public final class DefinitionLimits {
+    private static final long MAX_DEFINITION_BYTES = 32 << 20;
+    private static final long MAX_TOTAL_BYTES = 128 << 20;
+
+    /** A constant is held by the definition and by the plan, both decoded and encoded. */
+    private static final int BYTES_PER_ENCODED_BYTE = 4;
+
+    private static final int BYTES_PER_EXPRESSION = 96;
+
+    private PersistentMap<Integer, Catalog.RelationEntry> measuredRelations = PersistentMap.createEmpty();
+    private long totalBytes;
+
+    /** Throws LIMIT_EXCEEDED if the change from {@code base} to {@code next} grows the definitions past a limit. */
+    public void checkGrowth(Catalog base, Catalog next) {
+        long growthBytes = 0;
+        for (var change : next.relations.listChangesSince(base.relations)) {
+            long sizeBytes = estimateBytes(change.newValue());
+            if (change.oldValue() == null) {
+                checkLimit("the definition", sizeBytes, MAX_DEFINITION_BYTES);
+            }
+            growthBytes += sizeBytes - estimateBytes(change.oldValue());
+        }
+        if (growthBytes > 0) {
+            checkLimit("all definitions of tables and views", measureTotalBytes(next), MAX_TOTAL_BYTES);
+        }
+    }
+
+    /** Measures only the relations that differ from those of the last call. */
+    private synchronized long measureTotalBytes(Catalog catalog) {
+        totalBytes += catalog.relations.listChangesSince(measuredRelations).stream()
+                .mapToLong(change -> estimateBytes(change.newValue()) - estimateBytes(change.oldValue()))
+                .sum();
+        measuredRelations = catalog.relations;
+        return totalBytes;
+    }
+
+    private static void checkLimit(String subject, long sizeBytes, long limitBytes) {
+        if (sizeBytes > limitBytes) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "%s would take sizeBytes=%d of memory, above the limit of %d; keep large constants in a table",
+                    subject,
+                    sizeBytes,
+                    limitBytes);
+        }
+    }
+
+    private static long estimateBytes(Catalog.@Nullable RelationEntry entry) {
+        if (entry == null) {
+            return 0;
+        }
+        ByteWriter writer = new ByteWriter();
+        CatalogCodec.writeRelation(entry, writer);
+        List<Expression> roots = switch (entry.relation()) {
+            case CatalogTable table -> table.defaults();
+            case CatalogView view ->
+                LogicalPlans.listNodes(view.plan()).stream()
+                        .flatMap(node -> LogicalPlans.getExpressions(node).stream())
+                        .toList();
+        };
+        long expressionCount = Iterables.size(
+                Traverser.<Expression>forTree(Expression::getChildren).depthFirstPreOrder(roots));
+        return BYTES_PER_ENCODED_BYTE * (long) writer.getSize() + BYTES_PER_EXPRESSION * expressionCount;
+    }
+}
