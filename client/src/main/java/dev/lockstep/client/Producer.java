@@ -79,7 +79,8 @@ public final class Producer implements AutoCloseable {
 
     /** Blocks until every committed transaction is applied, or throws the failure of the last one. */
     public void flush() {
-        acquireLock();
+        checkNoOpenTransaction();
+        lock.lock();
         CompletableFuture<?> completion = sendAll();
         lock.unlock();
         LockstepClient.awaitResult(completion);
@@ -189,10 +190,14 @@ public final class Producer implements AutoCloseable {
         return commits;
     }
 
-    private void acquireLock() {
+    private void checkNoOpenTransaction() {
         if (lock.isHeldByCurrentThread()) {
             throw new IllegalStateException("this thread's previous transaction is still open");
         }
+    }
+
+    private void acquireLock() {
+        checkNoOpenTransaction();
         channel.awaitCapacity();
         lock.lock();
     }

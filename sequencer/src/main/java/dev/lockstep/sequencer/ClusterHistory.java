@@ -59,6 +59,11 @@ public record ClusterHistory(
         }
     }
 
+    /** Returns the cluster's id as users see it. */
+    public String formatClusterId() {
+        return "%016x".formatted(clusterId);
+    }
+
     public long getEpochId() {
         return epochs.isEmpty() ? 0 : epochs.getLast().id();
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record SubscribeEndpoint(ConnectionContext context) {
     private static final String FILTER_PREFIX = "filter.";
     private static final Set<String> PARAMETER_NAMES =
-            Set.of("views", "after", "resumable", "min_interval_ms", "max_snapshot_rows");
+            Set.of("views", "after", "cluster_id", "resumable", "min_interval_ms", "max_snapshot_rows");
     private static final long CHECK_INTERVAL_MILLIS = 1000;
     /** A gateway that is cut off from the cluster closes its streams, so that a load balancer can move them. */
     private static final long MAX_STALL_MILLIS = 5000;
@@ -45,6 +45,7 @@ record SubscribeEndpoint(ConnectionContext context) {
         viewNames.forEach(principal::checkView);
         Long cursor = getCursor(exchange, parameters);
         Catalog catalog = context.gateway().fetchCatalog().join();
+        checkClusterId(exchange, cursor);
         exchange.detectDisconnect();
         List<FeedView> views = ConnectionContext.runStatement(
                 principal.userName(),
@@ -73,6 +74,20 @@ record SubscribeEndpoint(ConnectionContext context) {
                 .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
         exchange.inbox.setInputEndListener(exchange.channel::close);
         superviseStream(exchange, principal, sink);
+    }
+
+    /** Two clusters that run at the same time issue some of the same timestamps, which only their ids distinguish. */
+    private void checkClusterId(HttpExchange exchange, @Nullable Long cursor) {
+        String clusterId = context.gateway().getHistory().formatClusterId();
+        String requestedId = exchange.getParameters().getOrDefault("cluster_id", clusterId);
+        exchange.setHeader("lockstep-cluster-id", clusterId);
+        if (!requestedId.equalsIgnoreCase(clusterId)) {
+            throw LockstepException.format(
+                    cursor == null ? ErrorCode.HISTORY_MISMATCH : ErrorCode.CURSOR_EXPIRED,
+                    "cluster_id=%s is not this cluster's id, %s",
+                    requestedId,
+                    clusterId);
+        }
     }
 
     private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
