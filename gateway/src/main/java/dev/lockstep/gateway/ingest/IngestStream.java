@@ -72,6 +72,9 @@ public final class IngestStream {
     private int inFlightCount;
     private long requiredCatalogVersion;
 
+    /** A user who was created after this catalog version is not the one who opened the stream. */
+    private volatile long loginVersion;
+
     IngestStream(
             IngestService service,
             @Nullable String producerId,
@@ -84,6 +87,7 @@ public final class IngestStream {
         this.resolver = producerId == null ? null : new RetryResolver(service, producerId, streamId, client);
         this.nextSequence = firstSequence;
         this.listener = listener;
+        this.loginVersion = service.catalogs.getCatalog().getVersion();
         this.entryMemory = service.memory.openReservation();
     }
 
@@ -115,6 +119,10 @@ public final class IngestStream {
     public void commitSegment(ValidSegment segment, Function<InputEntry, CompletableFuture<EntryOutcome>> committer) {
         service.environment.getScheduler().execute(() -> externalCommitter = committer);
         appendSegment(segment);
+    }
+
+    void setLoginVersion(long version) {
+        loginVersion = version;
     }
 
     /** Abandons the chunks of the unfinished transaction. */
@@ -325,7 +333,7 @@ public final class IngestStream {
 
     private boolean checkTables(PendingEntry entry, Catalog catalog) {
         try {
-            ValidSegment.checkWritable(catalog, entry.userName, entry.tables);
+            ValidSegment.checkWritable(catalog, entry.userName, loginVersion, entry.tables);
             return true;
         } catch (LockstepException refusal) {
             entry.refusal = refusal;

@@ -46,6 +46,7 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     @Override
     public void setUser(String userName, long loginVersion) {
         authorizer = segment -> segment.withUser(userName);
+        stream.setLoginVersion(loginVersion);
     }
 
     @Override

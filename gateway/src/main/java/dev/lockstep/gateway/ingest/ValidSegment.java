@@ -89,9 +89,10 @@ public record ValidSegment(
     }
 
     /** Throws unless tables still exist in catalog and userName, if it is not null, may write them. */
-    static void checkWritable(Catalog catalog, @Nullable String userName, Collection<TableDefinition> tables) {
+    static void checkWritable(
+            Catalog catalog, @Nullable String userName, long loginVersion, Collection<TableDefinition> tables) {
         if (userName != null) {
-            Authenticator.requireUser(catalog, userName);
+            catalog.getUser(userName, loginVersion);
         }
         tables.stream().sorted(Comparator.comparingInt(TableDefinition::id)).forEach(table -> {
             if (!CatalogCache.hasTable(catalog, table)) {
