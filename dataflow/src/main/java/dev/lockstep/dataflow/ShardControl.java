@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Shard} that obeys and proposes control records: failures, backfill steps and the semantics version. */
 public final class ShardControl {
+    /** A proposed failure need not be exact, and the check costs a cache miss for each table. */
+    private static final int STATE_CHECK_STEP_COUNT = 16;
+
     private final ShardContext shard;
     private final PlanManager plans;
     private final FailureTracker failures;
@@ -47,6 +50,7 @@ public final class ShardControl {
     private final Map<Integer, ViewUsage> usageAtFailure = new TreeMap<>();
 
     private SemanticsVersion semantics;
+    private long stepCount;
     private boolean areSemanticsChecked;
     private @Nullable BackfillStep backfillStep;
     private @Nullable ShardSupervisor supervisor;
@@ -161,6 +165,7 @@ public final class ShardControl {
 
     /** Applies the timestamp's control record and its catalog. */
     void beginStep(StepInput input) {
+        stepCount++;
         shard.timer().beginStep();
         if (limiter != null) {
             limiter.beginStep();
@@ -223,6 +228,12 @@ public final class ShardControl {
             plans.getActiveGraph().flushDeferredOperators();
             return true;
         });
+        if (supervisor == null || stepCount % STATE_CHECK_STEP_COUNT == 0) {
+            checkStateSizes();
+        }
+    }
+
+    private void checkStateSizes() {
         long maxWords = shard.getLimits().maxStateWords();
         for (StreamOperator operator : shard.timer().getStepOperators()) {
             long wordCount = 0;

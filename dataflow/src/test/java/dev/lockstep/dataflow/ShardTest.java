@@ -20,6 +20,8 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.ShardStatistics.OperatorStatistics;
+import dev.lockstep.dataflow.control.ControlState;
+import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
@@ -28,6 +30,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.JoinKind;
@@ -40,6 +43,8 @@ import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -155,6 +160,25 @@ final class ShardTest {
             step(engine, createPlan());
             assertThat(step(engine, createPlan(ShardTest::addSum)))
                     .allMatch(output -> (output.activeCatalogVersion() == catalog.getVersion()) == isActive);
+        }
+    }
+
+    @Test
+    void refusesCheckpointThatLacksState() {
+        ShardConfiguration configuration = ShardConfiguration.of(0, 1);
+        Catalog views = TestTables.createCatalog(catalog, createPlan(ShardTest::addSum));
+        try (StateStore store = new StateStore(pool, configuration.memoryBudget())) {
+            CheckpointWriter writer = new CheckpointWriter(
+                    store,
+                    configuration.getRange(),
+                    null,
+                    new PlanState(views, null, List.of(), ControlState.INITIAL).encode(new CatalogArchive()));
+            while (!writer.isComplete()) {
+                assertThat(writer.writeSlice()).isEmpty();
+            }
+            try (ShardRestorer restorer = new ShardRestorer(configuration, List.of(writer.finish(List.of())))) {
+                assertThatThrownBy(restorer::finish).hasMessageContainingAll("the checkpoint lacks", "/groups");
+            }
         }
     }
 

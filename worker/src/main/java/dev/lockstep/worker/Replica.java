@@ -75,6 +75,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private Phase phase = Phase.RESTORING;
     private Catalog catalog = Catalog.EMPTY;
 
+    private OutputChecksum lastChecksum = OutputChecksum.UNKNOWN;
     private long completedTimestamp;
 
     private long flaggedTimestamp;
@@ -312,8 +313,10 @@ final class Replica implements ReplicaSupervisor.Listener {
         supervisor.completeStep(completedTimestamp, steps.getFirst());
         CompletedTimestamp output = CompletedTimestamp.fromShards(
                 record.previousTimestamp(),
+                lastChecksum,
                 restoreVersion,
                 steps.stream().map(FinishedStep::output).toList());
+        lastChecksum = output.checksum();
         publisher.publishOutput(output);
         if (steps.getFirst().catalog().getVersion() != catalog.getVersion()) {
             catalog = steps.getFirst().catalog();

@@ -2,11 +2,15 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.join.MultimapJoin;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.transport.Clock;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
@@ -148,6 +152,39 @@ class FinalityTest {
             assertThat(cluster.getClient().getPublished().errors()).isEmpty();
             cluster.verifyResults();
         }
+    }
+
+    @Test
+    void replaysWithoutViewWhoseOperatorThrows() {
+        try (TestCluster cluster = new TestCluster(6, 2)) {
+            cluster.setWorkerDecorator(FinalityTest::makeJoinsThrow);
+            cluster.getWorkers().forEach(worker -> cluster.restartWorker(worker, TestCluster.WORKER));
+            cluster.changeCatalog(PAIRS);
+            insertRows(cluster);
+
+            cluster.verifyResults();
+            assertThat(cluster.getClient().getPublished().errors())
+                    .singleElement()
+                    .extracting(ViewError::getMessage)
+                    .asString()
+                    .contains("ArithmeticException: planted");
+        }
+    }
+
+    /** Every operator reads the clock. */
+    private static Environment makeJoinsThrow(Environment environment) {
+        Clock clock = Reflection.newProxy(Clock.class, (_, method, arguments) -> {
+            if (StackWalker.getInstance()
+                    .<Boolean>walk(frames -> frames.limit(20)
+                            .anyMatch(frame -> frame.getClassName().equals(MultimapJoin.class.getName())))) {
+                throw new ArithmeticException("planted");
+            }
+            return method.invoke(environment.getClock(), arguments);
+        });
+        return Reflection.newProxy(
+                Environment.class,
+                (_, method, arguments) ->
+                        method.getReturnType() == Clock.class ? clock : method.invoke(environment, arguments));
     }
 
     private static void insertRows(TestCluster cluster) {

@@ -10,6 +10,7 @@ import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A simulated cluster of one sequencer, three log nodes, workers, and a {@link BankClient} in the role of a gateway. */
@@ -41,6 +43,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Address, SimulatedNode> workers = new LinkedHashMap<>();
     private final Map<Address, WorkerNode> processes = new HashMap<>();
     private final Map<Address, WorkerConfiguration> configurations = new HashMap<>();
+    private UnaryOperator<Environment> workerDecorator = UnaryOperator.identity();
     private BankClient client;
 
     TestCluster(long seed, int workerCount) {
@@ -84,7 +87,7 @@ final class TestCluster implements AutoCloseable {
         Address address = new Address("worker" + workers.size(), 1);
         SimulatedNode node = simulation.addNode(address, environment -> {
             WorkerNode process = new WorkerNode(
-                    new Messenger(environment),
+                    new Messenger(workerDecorator.apply(environment)),
                     SEEDS,
                     describeNode(address.host(), NodeRole.WORKER),
                     configurations.getOrDefault(address, configuration));
@@ -93,6 +96,11 @@ final class TestCluster implements AutoCloseable {
         });
         workers.put(address, node);
         return node;
+    }
+
+    /** Sets the decorator of the environments of the workers that start from now on. */
+    void setWorkerDecorator(UnaryOperator<Environment> decorator) {
+        workerDecorator = decorator;
     }
 
     void restartWorker(SimulatedNode node, WorkerConfiguration configuration) {

@@ -9,8 +9,9 @@ import dev.lockstep.core.ByteWriter;
  * @param startTimestamp identifies the backfill; any other ignores this step
  * @param phase {@link #SCANNING}, the id of the last plan node that emits deferred output, or {@link #ACTIVATION}
  * @param rowCount about how many rows are read, and emitted by each such node
+ * @param progress the fraction of its rows that every proposing shard had read; another layout that is behind it reads more
  */
-public record BackfillStep(long startTimestamp, int phase, int rowCount) {
+public record BackfillStep(long startTimestamp, int phase, int rowCount, double progress) {
     public static final int SCANNING = -1;
 
     /** Makes the views active at the end of the timestamp, however much work is left on any shard. */
@@ -18,14 +19,22 @@ public record BackfillStep(long startTimestamp, int phase, int rowCount) {
 
     /** Returns the step that both shards are ready for. */
     public BackfillStep limitTo(BackfillStep other) {
-        return new BackfillStep(startTimestamp, Math.min(phase, other.phase), Math.min(rowCount, other.rowCount));
+        return new BackfillStep(
+                startTimestamp,
+                Math.min(phase, other.phase),
+                Math.min(rowCount, other.rowCount),
+                Math.min(progress, other.progress));
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeVarint(startTimestamp).writeInt(phase).writeInt(rowCount);
+        writer.writeVarint(startTimestamp)
+                .writeInt(phase)
+                .writeInt(rowCount)
+                .writeLong(Double.doubleToLongBits(progress));
     }
 
     public static BackfillStep readFrom(ByteReader reader) {
-        return new BackfillStep(reader.readVarint(), reader.readInt(), reader.readInt());
+        return new BackfillStep(
+                reader.readVarint(), reader.readInt(), reader.readInt(), Double.longBitsToDouble(reader.readLong()));
     }
 }

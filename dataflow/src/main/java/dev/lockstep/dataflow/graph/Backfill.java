@@ -33,6 +33,9 @@ final class Backfill {
     private static final String DUPLICATE_PREFIX = "backfill/";
     private static final int FIRST_RANGE_ROW_COUNT = 64;
 
+    /** Keeps a layout with fewer shards, or with a restarted backfill, from reading all that is left at the activation. */
+    private static final int CATCH_UP_FACTOR = 4;
+
     private final Graph graph;
     private final Scratch scratch;
     private final ShardContext shard;
@@ -111,7 +114,7 @@ final class Backfill {
         if (isActivation) {
             planAllRows();
         } else if (step != null) {
-            planScans(step.rowCount(), true);
+            planScans(step.rowCount() * (getProgress() < step.progress() ? CATCH_UP_FACTOR : 1), true);
         }
         int nextPhase = sources.stream().allMatch(BackfillSource::isPlannedToEnd)
                 ? BackfillStep.ACTIVATION

@@ -67,7 +67,8 @@ public final class BackfillScheduler {
         } else {
             nextPhase = backfill.planScans(maxRowCount, false) ? BackfillStep.ACTIVATION : BackfillStep.SCANNING;
         }
-        BackfillStep next = new BackfillStep(startTimestamp, nextPhase, pacer.getRowCount(maxRowCount));
+        BackfillStep next =
+                new BackfillStep(startTimestamp, nextPhase, pacer.getRowCount(maxRowCount), backfill.getProgress());
         if (shardIndex == COORDINATOR_INDEX) {
             proposal = next;
         } else {
@@ -116,14 +117,14 @@ public final class BackfillScheduler {
         if (proposal == null || proposal.phase() == pacedPhase) {
             return proposal;
         }
-        return proposal.limitTo(new BackfillStep(0, BackfillStep.ACTIVATION, BackfillPacer.INITIAL_ROW_COUNT));
+        return proposal.limitTo(new BackfillStep(0, BackfillStep.ACTIVATION, BackfillPacer.INITIAL_ROW_COUNT, 1));
     }
 
     private @Nullable BackfillStep chooseStep(@Nullable BackfillStep logged, long startTimestamp, long timestamp) {
         if (startTimestamp == timestamp) {
             pacer = new BackfillPacer();
             pacedPhase = BackfillStep.SCANNING;
-            return new BackfillStep(startTimestamp, pacedPhase, pacer.getRowCount(maxRowCount));
+            return new BackfillStep(startTimestamp, pacedPhase, pacer.getRowCount(maxRowCount), 0);
         }
         if (logged == null || logged.startTimestamp() != startTimestamp) {
             return null;

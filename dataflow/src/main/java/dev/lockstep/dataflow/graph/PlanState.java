@@ -22,7 +22,7 @@ public record PlanState(
     private static final int FORMAT_VERSION = 2;
 
     /** Encodes the state; {@code archive} has encoded the active catalogs of the shard's earlier checkpoints. */
-    byte[] encode(CatalogArchive archive) {
+    public byte[] encode(CatalogArchive archive) {
         return new ByteWriter()
                 .writeVarint(FORMAT_VERSION)
                 .writeList(archive.encodeCatalog(activeCatalog), (bytes, writer) -> writer.writeBytes(bytes))

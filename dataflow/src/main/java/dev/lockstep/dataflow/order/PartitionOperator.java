@@ -1,7 +1,6 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
@@ -100,7 +99,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     final void addOutput(long[] words, long weight) {
         outputChunk.appendRow(words, weight);
         if (outputChunk.getRowCount() == Scratch.CHUNK_ROWS) {
-            WorkBudget.chargeCurrent(Scratch.CHUNK_ROWS * WorkBudget.UNITS_PER_ROW);
+            scratch.chargeRows(Scratch.CHUNK_ROWS);
             output.addRows(outputChunk);
             outputChunk.clear();
         }
@@ -217,7 +216,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Updates consecutive partitions, whose changes are the delta's rows from {@code rows[firstIndex]} on. */
     private void updatePartitions(int[] rows, int firstIndex, int[] ends) {
-        WorkBudget.chargeCurrent((ends[ends.length - 1] - firstIndex) * WorkBudget.UNITS_PER_ROW);
+        scratch.chargeRows(ends[ends.length - 1] - firstIndex);
         Batch deltaKeys = Batches.projectColumns(delta, partitionColumns);
         Batch keys = scratch.allocateBatch(partitionColumns.length);
         List<Partition> partitions = new ArrayList<>(ends.length);
@@ -256,7 +255,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     private void storeChanges(int[] rows, int from, int to) {
         if (to - from == delta.getRowCount()) {
             scratch.forEachChunk(delta, chunk -> {
-                WorkBudget.chargeCurrent(chunk.getRowCount() * WorkBudget.UNITS_PER_ROW);
+                scratch.chargeRows(chunk.getRowCount());
                 state.addRows(chunk);
             });
             return;

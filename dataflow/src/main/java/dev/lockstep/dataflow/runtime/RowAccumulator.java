@@ -2,7 +2,6 @@ package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.WorkBudget;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -153,7 +152,7 @@ public final class RowAccumulator {
         if (count == 0) {
             return;
         }
-        WorkBudget.chargeCurrent(count * WorkBudget.UNITS_PER_ROW);
+        scratch.chargeRows(count);
         long mark = scratch.getMark();
         int[] groups = scratch.allocateIndexes();
         table.numberKeys(rows, groups);

@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.state.memory.Prefetcher;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class Scratch {
     private ByteWriter writer = new ByteWriter();
     private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
+    private int unchargedRowCount;
     private int columnCount;
     private int indexCount;
 
@@ -101,6 +103,16 @@ public final class Scratch {
     /** Sets the first {@code count} elements of {@code selection} to their own indexes. */
     public static void listAllRows(int[] selection, int count) {
         System.arraycopy(ALL_ROWS, 0, selection, 0, count);
+    }
+
+    /** Charges rows to the current {@link WorkBudget}, in batches, because finding that costs as much as a small chunk. */
+    public void chargeRows(int rowCount) {
+        unchargedRowCount += rowCount;
+        long units = unchargedRowCount * WorkBudget.UNITS_PER_ROW;
+        if (units >= WorkBudget.CHECK_INTERVAL_UNITS) {
+            unchargedRowCount = 0;
+            WorkBudget.chargeCurrent(units);
+        }
     }
 
     /** Returns the top of the stack, for {@link #release}. */

@@ -79,7 +79,7 @@ public abstract class StreamOperator {
     /** Counts rows that the operator has worked on. */
     protected final void countRows(int rowCount) {
         usage.stepRowCount += rowCount;
-        WorkBudget.chargeCurrent(rowCount * WorkBudget.UNITS_PER_ROW);
+        scratch.chargeRows(rowCount);
     }
 
     public final void push(int inputIndex, Batch rows) {

@@ -7,6 +7,7 @@ import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.CheckpointReport;
+import dev.lockstep.worker.coordinator.CheckpointVote;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.HistoryManifest;
@@ -209,6 +210,7 @@ public final class Checkpointer implements AutoCloseable {
         } else {
             source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
         }
+        coordinator.sendCheckpointVote(new CheckpointVote(source.generation, source.groupIndex, timestamp, checksum));
         markedTimestamp = timestamp;
     }
 

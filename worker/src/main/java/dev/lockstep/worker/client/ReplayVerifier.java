@@ -75,7 +75,8 @@ final class ReplayVerifier {
     /** Accepts the serving generation's next output. Output that precedes an unverified seal is skipped. */
     void acceptOutput(CompletedTimestamp output) {
         if (state == State.VERIFIED && output.restoreVersion() > restoreVersion) {
-            state = State.UNVERIFIED;
+            restoreVersion = output.restoreVersion();
+            state = continuesPublished(output) ? State.VERIFIED : State.UNVERIFIED;
         }
         if (state == State.VERIFIED) {
             publishOutput(output);
@@ -88,6 +89,11 @@ final class ReplayVerifier {
                 verifyGeneration();
             }
         }
+    }
+
+    private boolean continuesPublished(CompletedTimestamp output) {
+        return output.previousTimestamp() == published.timestamp()
+                && output.previousChecksum().equals(published.checksum());
     }
 
     private void verifyGeneration() {

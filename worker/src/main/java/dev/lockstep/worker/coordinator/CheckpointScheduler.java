@@ -1,7 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
@@ -11,8 +10,10 @@ import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class CheckpointScheduler {
     private final WorkerHealth health;
     private final long intervalMillis;
     private final Map<Integer, CheckpointReport> reportsByGroup = new TreeMap<>();
+    private final Map<Address, CheckpointVote> votes = new HashMap<>();
     private long requestMillis;
     private long requestTimestamp;
     private boolean isWaitingForReplicas;
@@ -50,6 +52,10 @@ final class CheckpointScheduler {
         }
     }
 
+    void addVote(Address worker, CheckpointVote vote) {
+        votes.put(worker, vote);
+    }
+
     /** Returns the checkpoint that all groups have saved, if there is a new one and it may be committed. */
     @Nullable
     CompleteCheckpoint takeCompleteCheckpoint(Topology topology, Layout serving) {
@@ -62,9 +68,8 @@ final class CheckpointScheduler {
                                 report.timestamp() != reports.getFirst().timestamp())) {
             return null;
         }
-        isWaitingForReplicas = reports.stream()
-                .anyMatch(report -> getVoters(serving, report)
-                        .anyMatch(replica -> replica.completedTimestamp() < report.timestamp()));
+        isWaitingForReplicas =
+                reports.stream().anyMatch(report -> listVotes(serving, report).anyMatch(Optional::isEmpty));
         if (isWaitingForReplicas) {
             return null;
         }
@@ -76,16 +81,29 @@ final class CheckpointScheduler {
                 reports.stream().flatMap(report -> report.blobs().stream()).toList(),
                 reports.getFirst().loggedFailureId(),
                 reports.stream()
-                        .noneMatch(report -> getVoters(serving, report)
-                                .anyMatch(replica ->
-                                        replica.getChecksum(report.timestamp()).contradicts(report.checksum()))));
+                        .noneMatch(report -> listVotes(serving, report)
+                                .flatMap(Optional::stream)
+                                .anyMatch(report.checksum()::contradicts)));
     }
 
-    /** Returns the replicas whose agreement {@code report} needs. One that lags may itself be waiting for the checkpoint. */
-    private Stream<ReplicaStatus> getVoters(Layout serving, CheckpointReport report) {
+    /** Returns the checksums of the replicas that keep up. One that lags may itself be waiting for the checkpoint. */
+    private Stream<Optional<OutputChecksum>> listVotes(Layout serving, CheckpointReport report) {
         return serving.getReplicas(report.groupIndex()).stream()
                 .filter(worker -> health.isKeepingUp(serving, worker))
-                .map(worker -> requireNonNull(health.findReplica(serving, worker)));
+                .map(worker -> findVote(serving, worker, report.timestamp()));
+    }
+
+    private Optional<OutputChecksum> findVote(Layout serving, Address worker, long timestamp) {
+        CheckpointVote vote = votes.get(worker);
+        if (vote != null
+                && vote.generation() == serving.generation()
+                && vote.groupIndex() == serving.findGroup(worker)
+                && vote.timestamp() == timestamp) {
+            return Optional.of(vote.checksum());
+        }
+        return Optional.ofNullable(health.findReplica(serving, worker))
+                .filter(replica -> replica.completedTimestamp() >= timestamp)
+                .map(replica -> replica.getChecksum(timestamp));
     }
 
     /**

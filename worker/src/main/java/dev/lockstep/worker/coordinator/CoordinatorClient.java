@@ -101,6 +101,10 @@ public final class CoordinatorClient {
         return callLeader(PROPOSE_FAILURE, new FailureArbiter.Request(generation, proposal));
     }
 
+    public void sendCheckpointVote(CheckpointVote vote) {
+        messenger.multicast(sequencers.getSequencers(), CheckpointVote.TYPE, vote);
+    }
+
     public void proposeControl(ControlProposal proposal) {
         messenger.multicast(sequencers.getSequencers(), ControlProposal.TYPE, proposal);
     }

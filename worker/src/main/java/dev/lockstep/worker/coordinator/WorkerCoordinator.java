@@ -97,6 +97,7 @@ public final class WorkerCoordinator {
 
     private void registerHandlers() {
         messenger.register(Heartbeats.TYPE, this::handleHeartbeats);
+        messenger.register(CheckpointVote.TYPE, checkpoints::addVote);
         messenger.register(ControlProposal.TYPE, (_, proposal) -> appendControl(proposal));
         messenger.register(CoordinatorClient.PROPOSE_FAILURE, this::handleFailureProposal);
         registerQuery(CoordinatorClient.GET_TOPOLOGY, request -> {

@@ -21,6 +21,7 @@ import java.util.List;
  * @param errors the errors of all views, selected or not
  * @param restoreVersion the newest topology version at which one of the replicas began its restore; 0 in history
  * @param latestCatalogVersion the newest catalog that was committed at or before this timestamp; the active one in history
+ * @param previousChecksum the checksum that the same replicas had at the previous timestamp; unknown in history
  */
 public record CompletedTimestamp(
         long timestamp,
@@ -32,7 +33,8 @@ public record CompletedTimestamp(
         List<ViewDelta> deltas,
         List<ViewError> errors,
         long restoreVersion,
-        long latestCatalogVersion) {
+        long latestCatalogVersion,
+        OutputChecksum previousChecksum) {
 
     /** Creates an entry of the history. */
     public CompletedTimestamp(
@@ -54,7 +56,8 @@ public record CompletedTimestamp(
                 deltas,
                 errors,
                 0,
-                activeCatalogVersion);
+                activeCatalogVersion,
+                OutputChecksum.UNKNOWN);
     }
 
     /** Merges the outputs of disjoint sets of shards at one timestamp. */
@@ -95,11 +98,16 @@ public record CompletedTimestamp(
                         .mapToLong(CompletedTimestamp::restoreVersion)
                         .max()
                         .orElseThrow(),
-                first.latestCatalogVersion);
+                first.latestCatalogVersion,
+                parts.stream()
+                        .map(CompletedTimestamp::previousChecksum)
+                        .reduce(OutputChecksum::addChecksum)
+                        .orElseThrow());
     }
 
     /** Returns the deltas of all views on local shards, which satisfy any selection. */
-    public static CompletedTimestamp fromShards(long previousTimestamp, long restoreVersion, List<StepOutput> outputs) {
+    public static CompletedTimestamp fromShards(
+            long previousTimestamp, OutputChecksum previousChecksum, long restoreVersion, List<StepOutput> outputs) {
         StepOutput first = outputs.getFirst();
         return new CompletedTimestamp(
                 first.timestamp(),
@@ -116,7 +124,8 @@ public record CompletedTimestamp(
                         .flatMap(output -> output.errors().stream())
                         .toList()),
                 restoreVersion,
-                first.latestCatalogVersion());
+                first.latestCatalogVersion(),
+                previousChecksum);
     }
 
     public CompletedTimestamp withDeltas(long newSelectionVersion, List<ViewDelta> newDeltas) {
@@ -130,7 +139,8 @@ public record CompletedTimestamp(
                 newDeltas,
                 errors,
                 restoreVersion,
-                latestCatalogVersion);
+                latestCatalogVersion,
+                previousChecksum);
     }
 
     /** Returns the approximate size, which is positive even without deltas. */
