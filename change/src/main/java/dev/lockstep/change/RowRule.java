@@ -4,6 +4,7 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
+import dev.lockstep.expression.ExpressionCosts;
 import java.util.List;
 
 /**
@@ -16,6 +17,12 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
 
     public RowRule {
         assignments = List.copyOf(assignments);
+    }
+
+    /** Returns whether evaluating the rule costs, for every row, about as much as reading that row. */
+    public boolean hasBoundedCost() {
+        return ExpressionCosts.hasBoundedCost(predicate)
+                && assignments.stream().map(Assignment::value).allMatch(ExpressionCosts::hasBoundedCost);
     }
 
     byte[] encode() {

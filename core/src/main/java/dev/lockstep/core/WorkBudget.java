@@ -48,6 +48,11 @@ public final class WorkBudget {
         return CURRENT.get().retainedBytes;
     }
 
+    /** Returns the {@linkplain #getChargedUnits charges} of the current budget, which must exist. */
+    public static long getCurrentChargedUnits() {
+        return CURRENT.get().getChargedUnits();
+    }
+
     /** Counts {@code units} of work, and runs the monitor if a check is due. */
     public void charge(long units) {
         remainingUnits -= units;

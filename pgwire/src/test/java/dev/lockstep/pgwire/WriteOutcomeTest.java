@@ -154,6 +154,19 @@ final class WriteOutcomeTest {
         assertThat(server.queryRows("SELECT count(*) FROM accounts")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE notes SET id = 0 WHERE md5(repeat(body, 100000)) <> body",
+                "UPDATE notes SET id = 0, body = repeat(body, 100000)"
+            })
+    void refusesExpressionsThatWouldStallTheWorkers(String write) throws SQLException {
+        server.executeScript(
+                "CREATE TABLE notes (id integer, body text); INSERT INTO notes SELECT n, 'note ' || n FROM generate_series(1, 5000) n");
+        assertThatThrownBy(() -> server.executeScript(write)).hasMessageContaining("max_write_work");
+        assertThat(server.queryRows("SELECT min(id) FROM notes")).containsExactly("1");
+    }
+
     @Test
     void refusesAnUpdateBeyondTheTextLimit() throws SQLException {
         server.executeScript("CREATE TABLE notes (body text); INSERT INTO notes VALUES (repeat('x', 3000000))");

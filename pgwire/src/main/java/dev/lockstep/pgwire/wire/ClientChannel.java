@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientChannel {
     private static final int MAX_QUEUED_BYTES = 1 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 96;
-    private static final int FLUSH_THRESHOLD_BYTES = 1 << 16;
+
     private static final int CONNECTION_BYTES = 16 << 10;
 
     /** A message is copied from the socket's buffer, and again when it is decoded. */
@@ -90,7 +90,7 @@ public final class ClientChannel {
     }
 
     public void flushIfFull() {
-        if (output.getBytes().getSize() >= FLUSH_THRESHOLD_BYTES) {
+        if (output.isFull()) {
             flush();
         }
     }

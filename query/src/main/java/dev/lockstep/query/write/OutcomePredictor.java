@@ -41,6 +41,7 @@ final class OutcomePredictor implements AutoCloseable {
     private final QueryMemory.Reservation reservation;
     private final List<Chunk> chunks = new ArrayList<>();
     private final Map<Integer, TableState> tables = new LinkedHashMap<>();
+    private final WorkLimit workLimit = new WorkLimit();
     private @Nullable TransactionEvaluation evaluation;
     private long chunkBytes;
     private long builtChangeCount;
@@ -55,6 +56,7 @@ final class OutcomePredictor implements AutoCloseable {
         TableOverlay overlay;
 
         boolean readsRows;
+        boolean hasUnboundedCost;
 
         /** Whether chunks with changes of the table have been discarded, so that it cannot be evaluated. */
         boolean isDiscarded;
@@ -95,6 +97,18 @@ final class OutcomePredictor implements AutoCloseable {
         }
     }
 
+    /** Notes that a registered change of {@code table} has a rule without a {@linkplain dev.lockstep.change.RowRule#hasBoundedCost bounded cost}. */
+    void markUnboundedCost(TableDefinition table) {
+        requireNonNull(tables.get(table.id())).hasUnboundedCost = true;
+    }
+
+    List<TableDefinition> listTablesWithUnboundedCost() {
+        return tables.values().stream()
+                .filter(state -> state.hasUnboundedCost)
+                .map(state -> state.definition)
+                .toList();
+    }
+
     void addChunk(ChangeSegment segment, int changeCount) {
         if (tables.values().stream().anyMatch(state -> !state.isDiscarded)) {
             chunks.add(new Chunk(segment, builtChangeCount, builtChangeCount + changeCount));
@@ -121,9 +135,18 @@ final class OutcomePredictor implements AutoCloseable {
             List<StatementChanges> openStatements,
             ValuePool openPool) {
         TableState state = requireNonNull(tables.get(table.id()));
+        Supplier<Boolean> task = () -> tryEvaluateChanges(state, snapshots, openStatements, openPool);
+        return state.hasUnboundedCost ? workLimit.runEvaluation(waiter, table, task) : task.get();
+    }
+
+    private boolean tryEvaluateChanges(
+            TableState state, Supplier<Snapshot> snapshots, List<StatementChanges> openStatements, ValuePool openPool) {
+        TableDefinition table = state.definition;
         if (state.overlay == null && !state.isDiscarded) {
             state.overlay = new TableOverlay(
-                    table, new SnapshotRows(backend, waiter, table, state.readsRows, snapshots), state.readsRows);
+                    table,
+                    new SnapshotRows(backend, waiter, table, state.readsRows, snapshots, workLimit),
+                    state.readsRows);
         }
         for (int index = 0; index < chunks.size(); index++) {
             Chunk chunk = chunks.get(index);
@@ -166,7 +189,7 @@ final class OutcomePredictor implements AutoCloseable {
                         && statement.getFirstShape().getTableId() == state.definition.id())
                 .toList();
         if (state.overlay != null && !newStatements.isEmpty()) {
-            waiter.checkCanceled();
+            workLimit.allowRows(statements.getLast().to(), pool.getSizeBytes());
             state.overlay.addStatements(getEvaluation(), newStatements, pool);
             state.evaluatedChangeCount = fromChange + statements.getLast().to();
             reserveMemory();

@@ -197,8 +197,12 @@ public final class PendingWrites {
     }
 
     void addChange(ChangeShape shape, long... words) {
+        boolean isFirst = requireNonNull(statement).namedRowCount == 0;
         builder.addChange(shape, words);
         finishChange(shape.getKind());
+        if (isFirst && shape.getKind().hasRule() && !shape.getRule().hasBoundedCost()) {
+            outcomes.markUnboundedCost(statement.table);
+        }
     }
 
     /** Counts the change that was just added, and uploads a full chunk. Invalidates the handles of {@link #getPool}. */

@@ -8,6 +8,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.StoredRows;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -30,6 +31,7 @@ final class SnapshotRows implements StoredRows {
     private final TableDefinition table;
     private final boolean readsValues;
     private final Supplier<Snapshot> snapshots;
+    private final WorkLimit workLimit;
     private final ValuePool pool = new ValuePool();
 
     /**
@@ -37,12 +39,18 @@ final class SnapshotRows implements StoredRows {
      * @param snapshots chooses the snapshot of each lookup or scan
      */
     SnapshotRows(
-            Backend backend, Waiter waiter, TableDefinition table, boolean readsValues, Supplier<Snapshot> snapshots) {
+            Backend backend,
+            Waiter waiter,
+            TableDefinition table,
+            boolean readsValues,
+            Supplier<Snapshot> snapshots,
+            WorkLimit workLimit) {
         this.backend = backend;
         this.waiter = waiter;
         this.table = table;
         this.readsValues = readsValues;
         this.snapshots = snapshots;
+        this.workLimit = workLimit;
     }
 
     /** Returns false for a table that an open transaction has created. */
@@ -59,7 +67,7 @@ final class SnapshotRows implements StoredRows {
     }
 
     /**
-     * Lets the workers filter by the predicates, unless an earlier rule may have changed what one of them reads.
+     * Lets the workers filter by the predicates, unless one must be metered or reads what an earlier rule assigns.
      */
     @Override
     public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
@@ -71,7 +79,9 @@ final class SnapshotRows implements StoredRows {
             BitSet predicateColumns = Expressions.getReferencedColumns(rule.predicate());
             columns.or(predicateColumns);
             if (index >= firstRuleIndex) {
-                predicates.add(predicateColumns.intersects(assignedColumns) ? Expressions.TRUE : rule.predicate());
+                boolean isLocal = predicateColumns.intersects(assignedColumns)
+                        || !ExpressionCosts.hasBoundedCost(rule.predicate());
+                predicates.add(isLocal ? Expressions.TRUE : rule.predicate());
             }
             for (RowRule.Assignment assignment : rule.assignments()) {
                 columns.or(Expressions.getReferencedColumns(assignment.value()));
@@ -106,6 +116,7 @@ final class SnapshotRows implements StoredRows {
 
     private void passRows(ScanSource scan, List<Integer> columnList, RowConsumer consumer) {
         for (Batch rows; (rows = scan.fetchBatch()) != null; pool.sweep()) {
+            workLimit.allowRows(rows.getRowCount(), rows.getSizeBytes(pool));
             long[] nulls = new long[rows.getRowCount()];
             Arrays.fill(nulls, Words.NULL);
             long[][] tableColumns = new long[table.columns().size()][];

@@ -17,6 +17,7 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,6 +64,10 @@ final class StatementOutcomes implements AutoCloseable {
         if (statement.isConditional) {
             conditionalTables.add(statement.table);
         }
+    }
+
+    void markUnboundedCost(TableDefinition table) {
+        predictor.markUnboundedCost(table);
     }
 
     void addChunk(ChangeSegment chunk, int changeCount) {
@@ -125,12 +130,7 @@ final class StatementOutcomes implements AutoCloseable {
         if (uncheckedStatements.isEmpty() && !dependsOnTablesOf(snapshot.catalog())) {
             return;
         }
-        predictor.restartEvaluation();
-        for (TableDefinition table : conditionalTables) {
-            if (!predictor.tryEvaluateTable(table, () -> snapshot, openChanges.get(), openPool)) {
-                throw OutcomePredictor.createLimitError(table);
-            }
-        }
+        evaluateAgain(conditionalTables, () -> snapshot);
         TransactionEvaluation evaluation = predictor.getEvaluation();
         reportOutcomes(evaluation.getOffsets(), evaluation.findFailure(0));
         if (!evaluation.getOffsets().equals(reportedOffsets)) {
@@ -138,9 +138,12 @@ final class StatementOutcomes implements AutoCloseable {
         }
     }
 
-    /** Leaves the open statements to the workers, and returns the conditions under which they may commit. */
+    /** Checks the {@link WorkLimit}, leaves the open statements to the workers, and returns the conditions under which they may commit. */
     CommitConditions beginCommit() {
         isResolvable = false;
+        if (!isCheckedForCommit) {
+            evaluateAgain(predictor.listTablesWithUnboundedCost(), this::chooseSnapshot);
+        }
         return new CommitConditions(
                 reportedCount, reportedOffsets, isCheckedForCommit ? Long.MAX_VALUE : backend.getWriteHeadroomBytes());
     }
@@ -153,6 +156,15 @@ final class StatementOutcomes implements AutoCloseable {
     @Override
     public void close() {
         predictor.close();
+    }
+
+    private void evaluateAgain(Collection<TableDefinition> tables, Supplier<Snapshot> snapshots) {
+        predictor.restartEvaluation();
+        for (TableDefinition table : tables) {
+            if (!predictor.tryEvaluateTable(table, snapshots, openChanges.get(), openPool)) {
+                throw OutcomePredictor.createLimitError(table);
+            }
+        }
     }
 
     /** Resolves the open statements that precede {@code failure}, and throws it unless its statement is incomplete. */
