@@ -56,6 +56,9 @@ public final class SqlSession {
     private long lastReadTimestamp;
     private long seenTimestamp;
 
+    /** Whether a statement is parsed but not yet executed. Its timeout and a cancellation then last into the execution. */
+    private boolean isPreparing;
+
     /** The caller has authenticated {@code userName}. */
     public SqlSession(Backend backend, String userName) {
         this(backend, userName, QueryResources.PROCESS);
@@ -85,7 +88,9 @@ public final class SqlSession {
 
     /** Restarts the timeout and forgets an earlier cancellation, before more rows of an open result are read. */
     public void restartStatementTimer() {
-        waiter.beginStatement(settings.getStatementTimeoutMillis());
+        if (!isPreparing) {
+            waiter.beginStatement(settings.getStatementTimeoutMillis());
+        }
     }
 
     public SessionSettings getSettings() {
@@ -109,12 +114,12 @@ public final class SqlSession {
 
     /** Parses a text under the limits of a statement. The caller reserves the memory of what it keeps. */
     public ParsedScript parseScript(String text) {
-        return runStatement(() -> new ParsedScript(SqlParser.parse(text), WorkBudget.getCurrentRetainedBytes()));
+        return runPreparation(() -> new ParsedScript(SqlParser.parse(text), WorkBudget.getCurrentRetainedBytes()));
     }
 
     /** Resolves parameter types and result columns. A declared type of UNKNOWN is inferred. */
     public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
-        return runStatement(() -> {
+        return runPreparation(() -> {
             StatementDescription description =
                     binder.describe(openTransaction().findPendingCatalog(), parsed, declaredTypes);
             return new PreparedStatement(parsed, description.parameterTypes(), description.resultColumns());
@@ -202,6 +207,7 @@ public final class SqlSession {
 
     /** Commits the implicit transaction, if one is open. */
     public void sync() {
+        isPreparing = false;
         if (status == TransactionStatus.IDLE && transaction != null) {
             runStatement(this::commit);
         }
@@ -236,6 +242,7 @@ public final class SqlSession {
 
     /** Records a failure that the session did not throw itself, such as one from a cursor or a COPY's input. */
     public void abort() {
+        isPreparing = false;
         boolean isInBlock = status != TransactionStatus.IDLE;
         endTransaction(false);
         status = isInBlock ? TransactionStatus.FAILED : TransactionStatus.IDLE;
@@ -258,8 +265,15 @@ public final class SqlSession {
         }
     }
 
+    private <T> T runPreparation(Supplier<T> action) {
+        T result = runStatement(action);
+        isPreparing = true;
+        return result;
+    }
+
     private <T> T runStatement(Supplier<T> action) {
         restartStatementTimer();
+        isPreparing = false;
         try {
             return waiter.runStatement(action);
         } catch (RuntimeException failure) {

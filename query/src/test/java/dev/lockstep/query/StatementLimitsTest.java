@@ -124,6 +124,7 @@ class StatementLimitsTest {
                 " FROM (SELECT id, lpad(id::text, 500) AS x, 'a long group name ' || id % 2 AS name FROM keyless) s";
         assertThat(runScript(session, "SELECT sum(length(x)) + length(name)" + from + " GROUP BY name"))
                 .containsExactly(13_250_019L, 13_250_019L);
+        assertThat(runScript(session, "SELECT max(x)::bigint" + from)).containsExactly(59_999L);
     }
 
     @Test
@@ -162,6 +163,17 @@ class StatementLimitsTest {
                 ErrorCode.PERMISSION_DENIED);
         assertStops(session, session::cancelAll, ErrorCode.QUERY_CANCELED);
         assertFails(ErrorCode.QUERY_CANCELED, "closed connection", () -> runScript(session, "SELECT 1"));
+    }
+
+    @Test
+    void keepsACancellationThatArrivesBetweenParsingAndExecution() {
+        ParsedScript script = session.parseScript("SELECT 1");
+        session.cancel();
+        assertFails(
+                ErrorCode.QUERY_CANCELED,
+                "user request",
+                () -> session.execute(script.statements().getFirst(), List.of()));
+        assertThat(runScript(session, "SELECT 1")).containsExactly(1L);
     }
 
     @Test

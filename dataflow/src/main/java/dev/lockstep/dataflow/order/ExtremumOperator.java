@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.AccumulatingOperator;
 import dev.lockstep.dataflow.runtime.AppendedRows;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
@@ -33,7 +34,7 @@ import java.util.function.IntToLongFunction;
  * and its extrema, so most changes cost one probe. All input rows are also appended to a table that is read only when an
  * extremum is retracted; a large group then keeps the runners-up on the heap, as a cache.
  */
-public final class ExtremumOperator extends StreamOperator {
+public final class ExtremumOperator extends StreamOperator implements AccumulatingOperator {
     private static final int MIN_CACHED_VALUES = 64;
 
     private static final long CACHE_ENTRY_BYTES = 640;
@@ -84,6 +85,11 @@ public final class ExtremumOperator extends StreamOperator {
         DataType type = call.arguments().getFirst().type();
         RowOrdering.Key key = RowOrdering.Key.of(0, type, call.function() == AggregateFunction.MAX, false);
         return new RowOrdering(List.of(key), List.of(type), pool);
+    }
+
+    @Override
+    public RowAccumulator getAccumulator() {
+        return input;
     }
 
     @Override
