@@ -37,7 +37,6 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -114,8 +113,7 @@ public final class Gateway implements Backend {
 
     /** Returns the cluster's random id, which restarts and restores keep. */
     public CompletableFuture<String> fetchClusterId() {
-        return fetchCatalog()
-                .thenApply(_ -> HexFormat.of().toHexDigits(getHistory().clusterId()));
+        return fetchCatalog().thenApply(_ -> getHistory().formatClusterId());
     }
 
     /** Returns the cluster's history as of the last strict read or later. */

@@ -27,6 +27,7 @@ final class MeteredBody extends FilterInputStream {
     private final MemoryAccount.Reservation reservation;
     private final ChangeSegmentBuilder builder;
     private final TransactionReply reply;
+    private boolean hasGrowthPermit;
     private int changeCount;
     private long changeBytes;
     private long segmentBytes;
@@ -46,6 +47,7 @@ final class MeteredBody extends FilterInputStream {
     void startSegment() {
         changeBytes = 0;
         segmentBytes = 0;
+        releaseGrowthPermit();
     }
 
     void startLine() {
@@ -71,10 +73,21 @@ final class MeteredBody extends FilterInputStream {
     @Override
     public void close() {
         reservation.close();
+        releaseGrowthPermit();
+    }
+
+    private void releaseGrowthPermit() {
+        if (hasGrowthPermit) {
+            hasGrowthPermit = false;
+            memory.releaseGrowthPermit();
+        }
     }
 
     private void reserveBytes(long sizeBytes) {
         long roundedBytes = (sizeBytes / GRANULE_BYTES + 1) * GRANULE_BYTES;
+        if (!hasGrowthPermit && roundedBytes > Math.max(GRANULE_BYTES, reservation.getSizeBytes())) {
+            hasGrowthPermit = memory.acquireGrowthPermit();
+        }
         LockstepException refusal =
                 roundedBytes == reservation.getSizeBytes() ? null : memory.tryResize(reservation, roundedBytes);
         if (refusal != null) {

@@ -1,16 +1,22 @@
 package dev.lockstep.gateway.ingest;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a gateway's heap that transactions may use from their parsing until their acknowledgment. Thread-safe. */
 public final class IngestMemory {
     private static final int HEAP_DIVISOR = 4;
+    private static final long GROWTH_TIMEOUT_SECONDS = 10;
 
     private final MemoryAccount account = new MemoryAccount(
             "a quarter of the gateway's heap", Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+
+    private final Semaphore growthPermit = new Semaphore(1, true);
 
     public MemoryAccount.Reservation openReservation() {
         return account.openReservation();
@@ -35,10 +41,32 @@ public final class IngestMemory {
                         "one change needs sizeBytes=%d of memory, more than %s",
                         sizeBytes,
                         account.describeLimit())
-                : LockstepException.format(
-                        ErrorCode.OVERLOADED,
-                        "unsaved transactions have reached the limit of %s; retry later",
-                        account.describeLimit());
+                : createOverloadError();
+    }
+
+    private LockstepException createOverloadError() {
+        return LockstepException.format(
+                ErrorCode.OVERLOADED,
+                "unsaved transactions have reached the limit of %s; retry later",
+                account.describeLimit());
+    }
+
+    /**
+     * Under pressure, waits for the right to grow a parser's buffers, so that uploads finish their segments one at a time instead of all
+     * failing halfway. Returns whether {@link #releaseGrowthPermit} must follow, or throws OVERLOADED.
+     */
+    public boolean acquireGrowthPermit() {
+        if (!isUnderPressure()) {
+            return false;
+        }
+        if (!Uninterruptibles.tryAcquireUninterruptibly(growthPermit, GROWTH_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+            throw createOverloadError();
+        }
+        return true;
+    }
+
+    public void releaseGrowthPermit() {
+        growthPermit.release();
     }
 
     /** Returns whether half of the limit is used, from which each stream should buffer only one segment. */
