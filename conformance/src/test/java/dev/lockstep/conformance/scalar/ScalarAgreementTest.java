@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,7 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ScalarAgreementTest {
     private static final int CASE_COUNT = Integer.getInteger("lockstep.scalar.cases", 70);
     private static final long SEED = Long.getLong("lockstep.scalar.seed", 1);
-    private static final int REPORTED_COUNT = 5;
+    private static final String SUBJECTS = System.getProperty("lockstep.scalar.subjects", ".*");
+private static final int REPORTED_COUNT = 5;
 
     private static Connection connection;
 
@@ -88,7 +90,8 @@ class ScalarAgreementTest {
 
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)
             throws SQLException {
-        Choices choices = new Choices(SEED * 1_000_003 + subject.hashCode(), 0);
+        Assumptions.assumeTrue(subject.matches(SUBJECTS));
+Choices choices = new Choices(SEED * 1_000_003 + subject.hashCode(), 0);
         List<String> mismatches = new ArrayList<>();
         int equalValueCount = 0;
         for (String zone : BoundaryValues.SESSION_ZONES) {
@@ -103,7 +106,7 @@ class ScalarAgreementTest {
                 for (ScalarCase scalarCase : cases) {
                     results.next();
                     String expected = results.getString(1);
-                    String actual = scalarCase.evaluate(TimeZoneNames.getSessionZone(zone), results.getRow() % 10 == 1);
+                    String actual = scalarCase.evaluate(TimeZoneNames.getSessionZone(zone), results.getRow() % 50 == 1);
                     equalValueCount += expected.equals(actual) && !actual.startsWith("error") ? 1 : 0;
                     if (!Agreement.isAcceptable(scalarCase, expected, actual)) {
                         mismatches.add("%s in %s: expected=%s actual=%s"
