@@ -31,6 +31,10 @@ SELECT EXISTS (SELECT FROM u WHERE u.id = t.a), count(*) FROM t GROUP BY 1 HAVIN
 SELECT CASE WHEN n <> 0 THEN (SELECT count(*) FROM u WHERE x > 12 / n) END FROM t GROUP BY CASE WHEN n <> 0 THEN (SELECT count(*) FROM u WHERE x > 12 / n) END;
 SELECT DISTINCT (SELECT max(x) FROM u WHERE u.id = t.a) FROM t ORDER BY (SELECT max(x) FROM u WHERE u.id = t.a);
 SELECT a > 1 AND b > 1, count(*) FROM t GROUP BY 1 HAVING a > 1 AND b > 1;
+SELECT NOT a IS NOT NULL FROM t GROUP BY a IS NOT NULL;
+SELECT (SELECT t.a), a FROM t GROUP BY ROLLUP (a, (SELECT a));
+SELECT a, (SELECT max(x) FROM u), sum((SELECT max(x) FROM u)) FROM t GROUP BY a HAVING count(*) < (SELECT max(x) FROM u);
+SELECT id, row_number() OVER (), lag(id) OVER (), rank() OVER (), count(*) OVER (), last_value(id) OVER (), sum(id) OVER (ROWS 1 PRECEDING), ntile(NULL) OVER () FROM (SELECT id FROM t ORDER BY -id) s;
 -- Names under LATERAL.
 SELECT t.id, s.* FROM t, u JOIN LATERAL (SELECT a, x) s ON true;
 SELECT id, (SELECT max(y) FROM u, (SELECT id AS y) s), (SELECT max(y) FROM u, LATERAL (SELECT id AS y) s) FROM t;
@@ -73,3 +77,4 @@ REFUSE SELECT a AS p, a AS q, count(*) FROM t GROUP BY GROUPING SETS (1, 2)
 REFUSE SELECT a AS p, a AS q, count(*) FROM t GROUP BY ROLLUP (p, q)
 REFUSE SELECT a BETWEEN 1 AND 2, a::bigint + 1, a + 5000000000, count(*) FROM t GROUP BY GROUPING SETS ((a), (a >= 1), (a::bigint))
 REFUSE SELECT a IS NULL, a IS NOT NULL, count(*) FROM t GROUP BY GROUPING SETS ((a), (a IS NULL))
+REFUSE SELECT a, +a FROM t GROUP BY GROUPING SETS (a, +a)

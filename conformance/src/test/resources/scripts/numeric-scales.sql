@@ -14,6 +14,9 @@ SELECT balance FROM t UNION ALL SELECT rate FROM t UNION ALL VALUES (3), (2.5);
 SELECT x FROM (SELECT balance AS x FROM t) a FULL JOIN (SELECT rate AS x FROM t) b USING (x);
 SELECT * FROM generate_series(1, 2, 0.25) a, generate_series(1, 2.5) b;
 SELECT g, sum(DISTINCT n), avg(DISTINCT n), stddev_samp(n), stddev_pop(balance), stddev_samp(balance::integer), variance(id) FROM t GROUP BY g;
+SELECT coalesce(rate, 0) > 1, round(coalesce(rate, 0), 1), coalesce(rate, 0) + 1.0000, coalesce(rate, 0)::integer, count(coalesce(rate, 0)) OVER () FROM t GROUP BY coalesce(rate, 0);
+SELECT id FROM t JOIN (SELECT 1.00 AS id) s USING (id);
+SELECT n FROM (SELECT 1.1 AS n) s JOIN t USING (n);
 -- Signed zeros and values that are not finite.
 SELECT g, sum(f)::text, avg(f)::text, min(f)::text, sum(f::real)::text, sum(DISTINCT f)::text, var_pop(f), stddev_samp(f) FROM t GROUP BY g;
 SELECT f::text, count(*) FROM t GROUP BY f;

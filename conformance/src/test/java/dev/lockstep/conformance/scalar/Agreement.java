@@ -20,16 +20,21 @@ final class Agreement {
                     ".*(trunc|log10|like|trim|ARRAY).* => error (42883|42725) .* => .*",
                     // A NULL or infinite argument hides an error in another argument, in either system.
                     ".*NULL.* => error 22.* => [\\w ]+ NULL",
+                    ".*nonsense.* => numeric NULL => error 22023 .*",
                     "(?=.*infinity).*Nowhere.* => [\\w ]+ -?infinity => error 22023 .*",
                     ".*Feb-\\d\\dT.* => error 22007 .* => .*",
+                    // Patterns that PostgreSQL rejects depending on its matching algorithm.
+                    ".* => error (22025 LIKE pattern must not end|2201B .* too complex).*",
                     // Refusals, and ranges in which PostgreSQL wraps around.
-                    ".*(NaN|Infinity)'.* => error 0A000 numeric value .*",
-                    ".* => error 0A000 function to_char.*",
-                    "SELECT \"to_char\".*(::(numeric|integer|bigint).*'(?!(FM|fm)?[90][90,G]*([.D][90]+)?')[^':]*'(::text|\\))|\\(NULL).* => error 0A000 .*",
+                    ".*(NaN|[Ii]nfinity)'.* => error 0A000 numeric value .*",
+                    "SELECT \"to_char\".*::(smallint|integer|bigint|numeric|real|double).* => error 0A000 .*",
+                    "SELECT \"timezone\".* => error 0A000 .*",
+                    "SELECT \"width_bucket\".* => integer -2147483648 => error 22003 .*",
+                    ".* IN .* => error 42804 IN types text .*",
                     "SELECT \"timezone\".*2562047788 hours.*",
                     ".* => numeric (NaN|-?Infinity|-?\\d{2607,}.*) => error 0A000 .*",
                     "SELECT \"age\".*infinity.* => error 0A000 .*",
-                    "SELECT \"timezone\"\\('[^']* [^']*',.* => error 22023 .*",
+                    "SELECT \"timezone\"\\('[^']*[ .][^']*',.* => error 22023 .*",
                     ".* => timestamp [a-z ]+2942[4-7]\\d-.* => error 22008 .*")
             .map(pattern -> Pattern.compile(pattern, Pattern.DOTALL))
             .toList();

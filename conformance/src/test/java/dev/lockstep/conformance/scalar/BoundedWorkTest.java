@@ -33,6 +33,7 @@ class BoundedWorkTest {
             repeat(c0, 10) || repeat(c0, 10) => error 54000
             '1e100000'::numeric * length(c0) * ('1e100000'::numeric * length(c0)) => error 22003
             to_char(timestamp 'epoch', c0) => error 54000
+            c0 ~ '(a*)*\\1b' => error 0A000 a back reference
             """)
     void finishesWithinLimits(String expression, String expected) {
         assertThat(evaluate(expression)).startsWith(expected);

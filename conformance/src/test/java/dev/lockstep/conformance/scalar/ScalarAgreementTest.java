@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,7 +31,7 @@ class ScalarAgreementTest {
     private static final int CASE_COUNT = Integer.getInteger("lockstep.scalar.cases", 70);
     private static final long SEED = Long.getLong("lockstep.scalar.seed", 1);
     private static final String SUBJECTS = System.getProperty("lockstep.scalar.subjects", ".*");
-private static final int REPORTED_COUNT = 5;
+    private static final int REPORTED_COUNT = 5;
 
     private static Connection connection;
 
@@ -91,7 +91,7 @@ private static final int REPORTED_COUNT = 5;
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)
             throws SQLException {
         Assumptions.assumeTrue(subject.matches(SUBJECTS));
-Choices choices = new Choices(SEED * 1_000_003 + subject.hashCode(), 0);
+        Choices choices = new Choices(SEED * 1_000_003 + subject.hashCode(), 0);
         List<String> mismatches = new ArrayList<>();
         int equalValueCount = 0;
         for (String zone : BoundaryValues.SESSION_ZONES) {

@@ -2,6 +2,7 @@ package dev.lockstep.expression.binding;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
@@ -14,6 +15,7 @@ import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.evaluation.UnsupportedArguments;
 import dev.lockstep.expression.function.Overload;
 import dev.lockstep.expression.value.WordComparator;
 import java.util.ArrayList;
@@ -89,13 +91,16 @@ public final class Calls {
             case GREATEST, LEAST -> bindExtremum(function, arguments);
             case CONCATENATE -> bindOverload(function, convertConcatenationOperands(arguments));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> bindArithmetic(function, arguments);
-            case ROUND, TRUNC, CEIL, FLOOR, SIGN, DIV ->
-                bindOverload(
-                        function,
-                        arguments.stream().map(ScaledValue::ignoreScale).toList());
+
             default -> bindOverload(function, arguments);
         };
-        return SessionZones.foldWithoutZone(call);
+        Expression folded = SessionZones.foldWithoutZone(call);
+        if (folded instanceof Expression.Failure failure
+                && failure.code() == ErrorCode.FEATURE_NOT_SUPPORTED
+                && call instanceof Call refused) {
+            UnsupportedArguments.checkCall(refused);
+        }
+        return folded;
     }
 
     /** Binds a searched CASE. A missing ELSE is a NULL literal of unknown type. */
@@ -189,8 +194,7 @@ public final class Calls {
         if (types.size() != 2 || !Coercions.haveCommonType(types.getFirst(), types.getLast())) {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
         }
-        List<Expression> resolved = Coercions.resolveUnknownOperands(
-                operands.stream().map(ScaledValue::ignoreScale).toList(), function.getDisplayName());
+        List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
         DataType common = findComparisonType(resolved, function.getDisplayName());
         return Lists.transform(
                 resolved,

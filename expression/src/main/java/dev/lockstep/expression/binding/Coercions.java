@@ -171,9 +171,7 @@ public final class Coercions {
             return new Literal(
                     value instanceof Long integer && !target.isInteger() ? BigDecimal.valueOf(integer) : value, target);
         }
-        Expression source =
-                target.isFixedPoint() || target.isFloatingPoint() ? ScaledValue.ignoreScale(operand) : operand;
-        return source.type().equals(target) ? source : SessionZones.foldWithoutZone(new Cast(source, target));
+        return SessionZones.foldWithoutZone(new Cast(operand, target));
     }
 
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */

@@ -12,7 +12,8 @@ final class MissingFunctions {
             | cot | factorial | min_scale | trim_scale | random | setseed | gen_random_uuid | format | encode | decode | sha\\d+
             | regexp_(match|matches|count|instr|substr) | to_(number|ascii|jsonb?|tsvector|tsquery) | normalize | unistr
             | make_(time|interval) | (clock|statement)_timestamp | timeofday | current_time | localtime | num_(non)?nulls
-            | corr | mode | unnest | cardinality | generate_series | row_to_json | nextval | currval""", Pattern.COMMENTS);
+            | corr | mode | unnest | cardinality | generate_series | row_to_json | nextval | currval
+            | current_setting | set_config | current_timestamp | localtimestamp""", Pattern.COMMENTS);
     private static final Pattern SIGNATURES = Pattern.compile("""
             to_char\\[(REAL|DOUBLE|INTERVAL),\\ (TEXT|VARCHAR|UNKNOWN)] | age\\[(DATE|TIMESTAMP(TZ)?)]
             | make_timestamptz\\[(\\w+,\\ ){6}\\w+] | regexp_replace\\[(\\w+,\\ ){3}(SMALLINT|INTEGER).*""", Pattern.COMMENTS);

@@ -42,21 +42,50 @@ public record ScaledValue(Expression value, ImmutableSortedSet<Integer> scales, 
 
     private static final ColumnScales UNKNOWN_COLUMNS = _ -> Optional.empty();
 
-    /** Returns an equal number with a static scale if there is one, and otherwise {@code expression}. */
-    public static Expression ignoreScale(Expression expression) {
-        return expression.type().equals(DataType.NUMERIC)
-                ? split(expression, UNKNOWN_COLUMNS).map(ScaledValue::value).orElse(expression)
-                : expression;
+    /**
+     * Gives the operands of {@code node} static scales if its result depends only on their values. This changes their
+     * structure, so it must follow the matching of expressions with group keys.
+     */
+    public static Expression simplifyOperands(Expression node) {
+        return switch (node) {
+            case Cast(Expression operand, DataType type)
+            when operand.type().equals(DataType.NUMERIC) && !type.isText() && !type.equals(DataType.NUMERIC) ->
+                split(operand, UNKNOWN_COLUMNS)
+                        .map(parts -> Coercions.convert(parts.value, type))
+                        .orElse(node);
+            case Call call
+            when call.function().isComparison()
+                    && call.arguments().getFirst().type().equals(DataType.NUMERIC) ->
+                splitAll(Lists.transform(call.arguments(), ScaledValue::stripNormalization), UNKNOWN_COLUMNS)
+                        .map(parts -> Calls.bind(call.function(), Lists.transform(parts, ScaledValue::value)))
+                        .orElse(node);
+            case Call call
+            when call.function() == ScalarFunction.ROUND
+                    && call.arguments().getFirst().type().equals(DataType.NUMERIC) ->
+                split(call.arguments().getFirst(), UNKNOWN_COLUMNS)
+                        .map(parts -> call.withChildren(Stream.concat(
+                                        Stream.of(parts.value),
+                                        call.arguments().stream().skip(1))
+                                .toList()))
+                        .orElse(node);
+            default -> node;
+        };
     }
 
     /** Gives {@code expression} a static scale if all its results have the same scale. */
     static Expression inferStaticScale(Expression expression) {
         return expression.type().equals(DataType.NUMERIC)
                 ? split(expression, UNKNOWN_COLUMNS)
-                        .filter(parts -> parts.scales.size() <= 1)
-                        .map(ScaledValue::value)
+                        .filter(parts -> parts.scales.size() == 1)
+                        .map(parts -> Coercions.convert(ConstantFolder.foldNode(expression), parts.value.type()))
                         .orElse(expression)
                 : expression;
+    }
+
+    private static Expression stripNormalization(Expression key) {
+        return key instanceof Call call && call.function() == ScalarFunction.NORMALIZE
+                ? call.arguments().getFirst()
+                : key;
     }
 
     /** Returns the number {@code value} with the scale {@code scale}, which must drop only zeros. */

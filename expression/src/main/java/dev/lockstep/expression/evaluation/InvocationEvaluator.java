@@ -8,6 +8,7 @@ import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.function.Invocation;
 import dev.lockstep.expression.function.Representation;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Calls an {@link Invocation}'s method reflectively. */
 final class InvocationEvaluator implements Evaluator {
@@ -21,6 +22,7 @@ final class InvocationEvaluator implements Evaluator {
     private final Object[] arguments;
 
     private final long[] words;
+    private @Nullable LockstepException lastFailure;
 
     InvocationEvaluator(Invocation invocation, Evaluator[] operands, ValuePool pool) {
         this.invocation = invocation;
@@ -51,6 +53,12 @@ final class InvocationEvaluator implements Evaluator {
         return hasNullOperand ? Words.NULL : invokeMethod();
     }
 
+    /** Returns the latest exception that became an error word. */
+    @Nullable
+    LockstepException getLastFailure() {
+        return lastFailure;
+    }
+
     private long invokeMethod() {
         try {
             for (int index = 0; index < words.length; index++) {
@@ -59,9 +67,11 @@ final class InvocationEvaluator implements Evaluator {
             }
             return resultRepresentation.encode(invocation.method().invoke(null, arguments), invocation.type(), pool);
         } catch (LockstepException failure) {
+            lastFailure = failure;
             return Words.fromError(failure.getCode());
         } catch (ReflectiveOperationException exception) {
             if (exception.getCause() instanceof LockstepException failure) {
+                lastFailure = failure;
                 return Words.fromError(failure.getCode());
             }
             if (exception.getCause() instanceof RuntimeException failure) {

@@ -46,7 +46,7 @@ public final class DateTimeTemplate {
 
     @SqlFunction(value = ScalarFunction.TO_CHAR, types = "timestamptz, text -> text")
     public static long formatInZone(long timestamp, String template, SqlTimeZone zone, ValuePool pool) {
-        return applyTemplate(timestamp, template, zone, zone.isUtc() ? "UTC" : null, pool);
+        return applyTemplate(timestamp, template, zone, zone.name().endsWith("UTC") ? "UTC" : null, pool);
     }
 
     private static long applyTemplate(

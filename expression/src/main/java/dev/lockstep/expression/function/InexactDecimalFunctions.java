@@ -27,7 +27,8 @@ public final class InexactDecimalFunctions {
 
     private static final BigDecimal NEAR_ONE_DISTANCE = new BigDecimal("0.1");
     private static final MathContext ESTIMATE = MathContext.DECIMAL64;
-    private static final double LOG10_OF_E = Math.log10(Math.E);
+    private static final double LOG10_OF_E = 0.434294481903252;
+    private static final int ESTIMATE_DIGITS = 8;
 
     private InexactDecimalFunctions() {}
 
@@ -94,8 +95,14 @@ public final class InexactDecimalFunctions {
                     .setScale(Decimals.selectScale(0, isSmallInteger ? base.scale() : 0));
         }
         BigDecimal magnitude = base.abs();
-        int exponent =
-                (int) (computeLogarithm(magnitude, ESTIMATE).multiply(power).doubleValue() * LOG10_OF_E);
+        // PostgreSQL selects the scale from a logarithm with only this many digits.
+        int estimateScale = ESTIMATE_DIGITS - estimateLogarithmExponent(magnitude);
+        BigDecimal logarithm = computeLogarithm(magnitude, ESTIMATE).setScale(estimateScale, RoundingMode.HALF_UP);
+        int exponent = (int) (logarithm
+                        .multiply(power)
+                        .setScale(estimateScale, RoundingMode.HALF_UP)
+                        .doubleValue()
+                * LOG10_OF_E);
         if (isSmallInteger && exponent > MAX_RESULT_EXPONENT && exponent < Decimals.MAX_INTEGER_DIGITS) {
             throw LockstepException.format(
                     ErrorCode.FEATURE_NOT_SUPPORTED,

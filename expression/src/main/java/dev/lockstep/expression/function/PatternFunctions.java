@@ -31,7 +31,7 @@ public final class PatternFunctions {
 
     @SqlFunction(ScalarFunction.ILIKE)
     public static boolean isLikeIgnoringCase(String text, String pattern) {
-        return matchLike(text, pattern, '\\', true);
+        return isLike(Ascii.toLowerCase(text), Ascii.toLowerCase(pattern));
     }
 
     @SqlFunction(ScalarFunction.ILIKE)
@@ -138,7 +138,9 @@ public final class PatternFunctions {
                 patternIndex += Character.charCount(symbol);
                 textIndex += Character.charCount(character);
             } else if (retryPatternIndex >= 0) {
-                steps.addSteps((long) textIndex - retryTextIndex);
+                if (textIndex > retryTextIndex) {
+                    steps.addSteps((long) textIndex - retryTextIndex);
+                }
                 retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;

@@ -286,6 +286,7 @@ public final class StringFunctions {
         if (paddingLength <= 0 || fill.isEmpty()) {
             return "";
         }
-        return sliceText(repeatText(fill, Math.ceilDiv(paddingLength, countCharacters(fill))), 0, paddingLength);
+        int fillLength = countCharacters(fill);
+        return repeatText(fill, paddingLength / fillLength) + sliceText(fill, 0, paddingLength % fillLength);
     }
 }

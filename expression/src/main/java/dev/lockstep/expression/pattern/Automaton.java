@@ -1,7 +1,13 @@
 package dev.lockstep.expression.pattern;
 
+import com.google.common.base.Ascii;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable Thompson NFA of a {@link Term}, which reads a text forward or backward. */
@@ -36,6 +42,29 @@ final class Automaton {
 
     State getState(int index) {
         return states.get(index);
+    }
+
+    /** Returns the ASCII characters at which no match can start, unless they are the first of the text. */
+    BitSet findSkippableCharacters() {
+        BitSet skippable = new BitSet();
+        skippable.set(0, Ascii.MAX + 1);
+        BitSet visited = new BitSet();
+        Deque<Integer> pending = new ArrayDeque<>(List.of(startState));
+        while (!pending.isEmpty()) {
+            int index = pending.pop();
+            State state = states.get(index);
+            if (visited.get(index) || new Term.Constraint(Term.Constraint.TEXT_START).equals(state.condition())) {
+                continue;
+            }
+            visited.set(index);
+            if (state.condition() instanceof Term.CodePoint(IntPredicate isMember)) {
+                IntStream.rangeClosed(0, Ascii.MAX).filter(isMember).forEach(skippable::clear);
+            } else {
+                pending.push(state.next());
+                pending.push(state.alternative());
+            }
+        }
+        return visited.get(ACCEPTING_STATE) ? new BitSet() : skippable;
     }
 
     /** Adds the states that match {@code term} and then continue at {@code next}, and returns the first. */

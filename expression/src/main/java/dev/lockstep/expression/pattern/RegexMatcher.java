@@ -51,6 +51,7 @@ public final class RegexMatcher {
         int lastOrigin = text.length();
         for (Scan scan = new Scan(regex.automaton(), subject, searchIndex); ; scan.advance()) {
             if (start == Scan.NO_MATCH) {
+                scan.skipIfIdle(regex.skippableCharacters());
                 scan.startPath();
             }
             if (scan.getMatchOrigin() != Scan.NO_MATCH && scan.getMatchOrigin() <= lastOrigin) {

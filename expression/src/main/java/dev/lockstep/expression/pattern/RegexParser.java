@@ -43,7 +43,11 @@ final class RegexParser {
         }
         Automaton automaton = parser.builder.compile(root.term(), false);
         return new Regex(
-                root, automaton, parser.groupCount, parser.builder.getTermCount() + source.length() + flags.length());
+                root,
+                automaton,
+                automaton.findSkippableCharacters(),
+                parser.groupCount,
+                parser.builder.getTermCount() + source.length() + flags.length());
     }
 
     static void checkLength(int length) {
@@ -110,7 +114,9 @@ final class RegexParser {
     private Term.@Nullable PositionTest parseConstraint() {
         boolean matchesLines = anchorsMatchLines && reader.peek(0) != '\\';
         if (reader.accept("^") || reader.accept("\\A")) {
-            return (text, index) -> index == 0 || (matchesLines && text.charAt(index - 1) == '\n');
+            return matchesLines
+                    ? (text, index) -> index == 0 || text.charAt(index - 1) == '\n'
+                    : Term.Constraint.TEXT_START;
         } else if (reader.accept("$") || reader.accept("\\Z")) {
             return (text, index) -> index == text.length() || (matchesLines && text.charAt(index) == '\n');
         } else if (reader.accept("\\m") || reader.accept("[[:<:]]")) {

@@ -1,5 +1,6 @@
 package dev.lockstep.expression.pattern;
 
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**
@@ -49,6 +50,18 @@ final class Scan {
     /** Returns whether a path that started at or before {@code origin} can still lead to a match. */
     boolean hasPathFrom(int origin) {
         return pathsLength > 0 && paths[1] <= origin;
+    }
+
+    /** Moves forward past {@code characters}, unless a path is active or a match has just ended. */
+    void skipIfIdle(BitSet characters) {
+        String text = subject.getText();
+        while (pathsLength == 0
+                && matchOrigin == NO_MATCH
+                && index > 0
+                && index < text.length()
+                && characters.get(text.charAt(index))) {
+            index++;
+        }
     }
 
     /** Starts a path at the current index. */

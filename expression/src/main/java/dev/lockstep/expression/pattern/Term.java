@@ -15,7 +15,9 @@ sealed interface Term {
     record CodePoint(IntPredicate isMember) implements Term {}
 
     /** The empty string, where a test such as {@code ^} holds. */
-    record Constraint(PositionTest test) implements Term {}
+    record Constraint(PositionTest test) implements Term {
+        static final PositionTest TEXT_START = (_, index) -> index == 0;
+    }
 
     /**
      * The empty string, where a match of {@code automaton} ends, or where none does. The automaton of a lookahead runs

@@ -40,7 +40,7 @@ final class DateTimeParser {
         this.text = text;
         this.type = type;
         String normalized = Ascii.toLowerCase(text.strip());
-        fields = DATE_TIME.matcher(normalized.equals("epoch") ? "1970-01-01" : normalized);
+        fields = DATE_TIME.matcher(normalized);
         if (RELATIVE_TIME.matcher(normalized).matches()) {
             throw LockstepException.format(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -57,6 +57,8 @@ final class DateTimeParser {
             return Words.INFINITY;
         } else if (Ascii.equalsIgnoreCase(text.strip(), "-infinity")) {
             return Words.NEGATIVE_INFINITY;
+        } else if (Ascii.equalsIgnoreCase(text.strip(), "epoch")) {
+            return 0;
         }
         DateTimeParser parser = new DateTimeParser(text, type);
         long epochDay = parser.parseDate();

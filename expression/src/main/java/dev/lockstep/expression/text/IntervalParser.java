@@ -1,6 +1,7 @@
 package dev.lockstep.expression.text;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
@@ -22,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class IntervalParser {
     private static final Pattern TOKEN = Pattern.compile(
-            "\\G[\\s,@]*+([a-z]++(?![-./])|[-+]\\s*+\\d[-\\d:.]*+|\\d++:[\\d:.]*+|\\d++-[-\\d]*+|[\\d.]++)");
+            "\\G[\\s\\p{Punct}&&[^-+.]]*+([a-z]++(?![-./])|[-+]\\s*+\\d[-\\d:.]*+|\\d++:[\\d:.]*+|\\d++-[-\\d]*+|[\\d.]++)");
     private static final Pattern TIME =
             Pattern.compile("(?<first>\\d+):(?<second>\\d+)(?::(?<third>\\d+))?(?<fraction>\\.\\d*)?");
     private static final Pattern YEARS_AND_MONTHS = Pattern.compile("(\\d+)-(\\d+)");
     private static final Pattern QUANTITY = Pattern.compile("(?=\\.?\\d)(\\d*)(\\.\\d*)?");
     private static final Pattern ISO_COMPONENT = Pattern.compile("\\G(t?)([-+]?(?:\\d+\\.?\\d*|\\.\\d+))([ymwdhs])");
+    private static final CharMatcher IGNORED = CharMatcher.inRange('\t', '~')
+            .and(CharMatcher.noneOf("-+."))
+            .and(CharMatcher.forPredicate(character -> !Character.isLetterOrDigit(character)));
     private static final int MAX_TEXT_LENGTH = 256;
 
     private final String text;
@@ -76,7 +80,8 @@ final class IntervalParser {
     private void parseTokens(String input) {
         TemporalField unit = TemporalField.SECOND;
         boolean isNegated = false;
-        for (MatchResult match : splitInput(input, TOKEN).reversed()) {
+        for (MatchResult match :
+                splitInput(IGNORED.trimTrailingFrom(input), TOKEN).reversed()) {
             String token = match.group(1);
             if (token.equals("ago")) {
                 isNegated = true;

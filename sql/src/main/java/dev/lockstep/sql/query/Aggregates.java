@@ -12,7 +12,6 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
-import dev.lockstep.expression.binding.ScaledValue;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
@@ -105,8 +104,7 @@ final class Aggregates {
     }
 
     private Expression count(Expression value) {
-        return primitives.create(
-                AggregateFunction.COUNT, List.of(applyFilter(ScaledValue.ignoreScale(value))), DataType.BIGINT);
+        return primitives.create(AggregateFunction.COUNT, List.of(applyFilter(value)), DataType.BIGINT);
     }
 
     /** An exact sum has no signed zero, but in floating point a sum of only negative zeros is negative. */

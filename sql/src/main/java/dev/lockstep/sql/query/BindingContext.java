@@ -11,7 +11,9 @@ import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.binding.ScaledValue;
 import dev.lockstep.expression.binding.SessionZones;
+import dev.lockstep.expression.evaluation.UnsupportedArguments;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
@@ -69,6 +71,10 @@ public final class BindingContext {
         defersZone = true;
     }
 
+    boolean defersZone() {
+        return defersZone;
+    }
+
     /** Returns the relations that the statement's queries name directly. */
     public SortedSet<Integer> getReferencedRelationIds() {
         return referencedRelationIds;
@@ -93,9 +99,11 @@ public final class BindingContext {
                 inferredParameterTypes.putIfAbsent(
                         parameter.index(), DataType.of(parameter.type().kind()));
             }
-            return defersZone && !SessionZones.isLocalConstant(node)
+            Expression zoned = defersZone && !SessionZones.isLocalConstant(node)
                     ? SessionZones.foldWithoutZone(node)
                     : SessionZones.applyZone(node, zone);
+            UnsupportedArguments.checkPattern(zoned);
+            return ScaledValue.simplifyOperands(zoned);
         });
     }
 
@@ -159,8 +167,10 @@ public final class BindingContext {
     }
 
     ColumnReference createVariable(VariableDefinition definition, DataType type) {
-        variables.add(definition);
-        return Variables.create(variables.size() - 1, type);
+        return definition.level().findOrCreateVariable(definition, () -> {
+            variables.add(definition);
+            return Variables.create(variables.size() - 1, type);
+        });
     }
 
     VariableDefinition getDefinition(ColumnReference variable) {

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.base.Ascii;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -48,7 +49,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** Resolves the names and types of a scalar expression. Subqueries, aggregates and window functions become variables. */
 final class ExpressionBinder {
@@ -67,12 +67,7 @@ final class ExpressionBinder {
     }
 
     Expression bind(ExpressionSyntax syntax) {
-        Supplier<Expression> binding = () -> scope.context().bindNested(() -> bindNode(syntax));
-        boolean createsVariables = syntax instanceof ScalarSubquery
-                || syntax instanceof ExistsTest
-                || syntax instanceof QuantifiedSubquery
-                || syntax instanceof CaseSyntax;
-        return createsVariables ? scope.level().bindOnce(syntax, binding) : binding.get();
+        return scope.context().bindNested(() -> bindNode(syntax));
     }
 
     private Expression bindNode(ExpressionSyntax syntax) {
@@ -90,7 +85,9 @@ final class ExpressionBinder {
                         .toList());
             case Disjunction disjunction ->
                 new Or(disjunction.operands().stream().map(scope::bindCondition).toList());
-            case Negation negation -> Expressions.not(scope.bindCondition(negation.operand()));
+            case Negation negation ->
+                new Expression.Call(
+                        ScalarFunction.NOT, List.of(scope.bindCondition(negation.operand())), DataType.BOOLEAN);
             case NullTest test -> bindNullTest(test);
             case BooleanTest test ->
                 Calls.bind(
@@ -220,7 +217,14 @@ final class ExpressionBinder {
         return SqlLimits.checkExpressionSize(bindScalarFunction(call.name(), scope.bindAll(call.arguments())));
     }
 
-    private static Expression bindScalarFunction(String name, List<Expression> arguments) {
+    private Expression bindScalarFunction(String name, List<Expression> arguments) {
+        if (name.equals("current_setting")
+                && arguments.size() == 1
+                && arguments.getFirst() instanceof Literal(String setting, DataType _)
+                && Ascii.equalsIgnoreCase(setting, "timezone")
+                && !scope.context().defersZone()) {
+            return new Literal(scope.context().getZone().name(), DataType.TEXT);
+        }
         Optional<Expression> serverConstant =
                 SystemViews.findFunctionValue(name).filter(_ -> arguments.isEmpty());
         if (serverConstant.isPresent()) {

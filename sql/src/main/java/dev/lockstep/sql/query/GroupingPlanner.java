@@ -15,8 +15,11 @@ import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.GroupingSyntax;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,14 +50,32 @@ final class GroupingPlanner {
                 sets.add(set);
             }
         }
-        if (sets.size() > 1 && grouping.keys().stream().anyMatch(selectList::namesRepeatedOutput)) {
-            throw SqlErrors.createUnsupported("a grouping set key that names the second of two equal output columns");
+        if (sets.size() > 1
+                && (grouping.keys().stream().anyMatch(selectList::namesRepeatedOutput)
+                        || repeatsColumnAsExpression(grouping.keys(), writtenKeys))) {
+            throw SqlErrors.createUnsupported(
+                    "a grouping set key that repeats another key or output column in a different form");
         }
         if (keys.stream()
                 .anyMatch(key -> Variables.collect(List.of(key)).isEmpty()
                         && !sets.stream().allMatch(set -> set.contains(key)))) {
             throw SqlErrors.createUnsupported("a constant key that some grouping sets omit");
         }
+    }
+
+    /** Recognizes keys such as {@code a} and {@code +a}, which bind alike although PostgreSQL groups by them separately. */
+    private static boolean repeatsColumnAsExpression(List<ExpressionSyntax> syntaxes, List<Expression> boundKeys) {
+        Set<Expression> namedKeys = new HashSet<>();
+        Set<Expression> computedColumns = new HashSet<>();
+        for (int index = 0; index < syntaxes.size(); index++) {
+            if (syntaxes.get(index) instanceof ExpressionSyntax.ColumnName) {
+                namedKeys.add(boundKeys.get(index));
+            } else if (!(syntaxes.get(index) instanceof ExpressionSyntax.NumberConstant)
+                    && boundKeys.get(index) instanceof ColumnReference) {
+                computedColumns.add(boundKeys.get(index));
+            }
+        }
+        return !Collections.disjoint(namedKeys, computedColumns);
     }
 
     /** Returns the groups of {@code input}; {@code laterExpressions} are all that will be evaluated on them. */

@@ -1,7 +1,9 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
@@ -65,8 +67,8 @@ final class JoinBinder {
             columns.add(new NamedValue(
                     name,
                     switch (type) {
-                        case INNER, LEFT ->
-                            Coercions.unify(values, "JOIN/USING").getFirst();
+                        case INNER -> Coercions.unify(values, "JOIN/USING").get(convertsOnlyLeft(values) ? 1 : 0);
+                        case LEFT -> Coercions.unify(values, "JOIN/USING").getFirst();
                         case RIGHT -> Coercions.unify(values, "JOIN/USING").getLast();
                         case FULL -> Calls.bindCoalesce(values);
                     }));
@@ -75,6 +77,15 @@ final class JoinBinder {
                 .filter(column -> !names.contains(column.name()))
                 .forEach(columns::add);
         return new FromItem(joinRows(type, Expressions.and(conditions)), new Namespace(namespace.tables(), columns));
+    }
+
+    /** Returns whether PostgreSQL converts only the left numeric, and so shows the right one with its scale. */
+    private static boolean convertsOnlyLeft(List<Expression> values) {
+        DataType leftType = values.getFirst().type();
+        DataType rightType = values.getLast().type();
+        return rightType.kind() == TypeKind.NUMERIC
+                && (leftType.isInteger() || leftType.precision() != DataType.UNSPECIFIED)
+                && rightType.precision() == DataType.UNSPECIFIED;
     }
 
     private static Expression getUsingColumn(FromItem item, String name) {

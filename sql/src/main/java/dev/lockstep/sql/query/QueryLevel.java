@@ -1,12 +1,15 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlanCodec;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.logical.WindowCall;
-import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +27,7 @@ final class QueryLevel {
     private final Map<List<Expression>, ColumnReference> groupingCalls = new LinkedHashMap<>();
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
-    private @Nullable Map<ExpressionSyntax, Expression> sharedBindings;
+    private @Nullable Map<Object, ColumnReference> sharedVariables;
     private Clause clause;
     private List<SortKey> inputOrdering = List.of();
 
@@ -48,7 +51,7 @@ final class QueryLevel {
 
     /**
      * Returns the ORDER BY of the only FROM item. As in PostgreSQL, it decides wherever order matters and the SELECT gives
-     * none: in its result, its LIMIT and {@code string_agg}.
+     * none: in its result, its LIMIT, its windows and {@code string_agg}.
      */
     List<SortKey> getInputOrdering() {
         return inputOrdering;
@@ -58,22 +61,29 @@ final class QueryLevel {
         inputOrdering = ordering;
     }
 
-    /** From now on, gives subqueries with equal text the same variable, so that they match as keys of GROUP BY or DISTINCT. */
-    void shareBindings() {
-        sharedBindings = new HashMap<>();
+    /** From now on, gives equal subqueries the same variable, so that they match as keys of GROUP BY or DISTINCT. */
+    void shareVariables() {
+        sharedVariables = new HashMap<>();
     }
 
-    /** Returns the shared expression for {@code syntax}, or else the result of {@code binding}. */
-    Expression bindOnce(ExpressionSyntax syntax, Supplier<Expression> binding) {
-        if (sharedBindings == null) {
-            return binding.get();
+    /** Returns the shared variable for {@code definition}, or else the one that {@code factory} creates. */
+    ColumnReference findOrCreateVariable(VariableDefinition definition, Supplier<ColumnReference> factory) {
+        if (sharedVariables == null || !definition.isComputedOnDemand()) {
+            return factory.get();
         }
-        Expression bound = sharedBindings.get(syntax);
-        if (bound == null) {
-            bound = binding.get();
-            sharedBindings.put(syntax, bound);
-        }
-        return bound;
+        Object key = switch (definition) {
+            case VariableDefinition.SubqueryValue subquery -> List.of(subquery.joinKind(), encodePlan(subquery.plan()));
+            case VariableDefinition.Existence existence -> encodePlan(existence.plan());
+            default -> definition;
+        };
+        return sharedVariables.computeIfAbsent(key, _ -> factory.get());
+    }
+
+    /** Unlike {@code equals}, the encoding visits a shared subplan once. */
+    private static ByteBuffer encodePlan(LogicalPlan plan) {
+        ByteWriter writer = new ByteWriter();
+        LogicalPlanCodec.write(plan, writer);
+        return ByteBuffer.wrap(writer.toByteArray());
     }
 
     Map<AggregateCall, ColumnReference> getAggregates() {

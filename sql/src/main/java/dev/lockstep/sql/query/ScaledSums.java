@@ -68,8 +68,8 @@ final class ScaledSums {
                 return new ColumnReference(keyCount + calls.size() - 1, type);
             };
             outputs.add(
-                    call.function() == AggregateFunction.SUM && !call.distinct()
-                            ? createSum(aggregate.input(), call.arguments().getFirst(), call.type(), primitives)
+                    !call.distinct()
+                            ? createCall(aggregate.input(), call.function(), call.arguments(), call.type(), primitives)
                             : primitives.create(call.function(), call.arguments(), call.type()));
         }
         return Plans.project(new LogicalPlan.Aggregate(aggregate.input(), aggregate.groupKeys(), calls), outputs);
@@ -85,10 +85,11 @@ final class ScaledSums {
         };
         for (WindowCall call : window.calls()) {
             outputs.add(
-                    call.function() == WindowFunction.SUM
-                            ? createSum(
+                    call.function() == WindowFunction.SUM || call.function() == WindowFunction.COUNT
+                            ? createCall(
                                     window.input(),
-                                    call.arguments().getFirst(),
+                                    AggregateFunction.valueOf(call.function().name()),
+                                    call.arguments(),
                                     call.type(),
                                     (function, arguments, type) -> addCall.apply(new WindowCall(
                                             WindowFunction.valueOf(function.name()), arguments, call.frame(), type)))
@@ -98,12 +99,25 @@ final class ScaledSums {
                 new LogicalPlan.Window(window.input(), window.partitionKeys(), window.ordering(), calls), outputs);
     }
 
-    private Expression createSum(
-            LogicalPlan input, Expression term, DataType type, Aggregates.PrimitiveFactory primitives) {
-        ScaledValue parts = type.equals(DataType.NUMERIC) ? split(term, input).orElse(null) : null;
+    private Expression createCall(
+            LogicalPlan input,
+            AggregateFunction function,
+            List<Expression> arguments,
+            DataType type,
+            Aggregates.PrimitiveFactory primitives) {
+        boolean isCandidate = (function == AggregateFunction.SUM || function == AggregateFunction.COUNT)
+                && arguments.size() == 1
+                && arguments.getFirst().type().equals(DataType.NUMERIC);
+        ScaledValue parts = isCandidate ? split(arguments.getFirst(), input).orElse(null) : null;
         if (parts == null || parts.scales().isEmpty() || parts.scales().size() > MAX_SCALE_COUNT) {
-            return primitives.create(AggregateFunction.SUM, List.of(term), type);
+            return primitives.create(function, arguments, type);
         }
+        return function == AggregateFunction.COUNT
+                ? primitives.create(function, List.of(parts.value()), type)
+                : createSum(arguments.getFirst(), parts, primitives);
+    }
+
+    private static Expression createSum(Expression term, ScaledValue parts, Aggregates.PrimitiveFactory primitives) {
         Expression value = parts.value();
         Expression sum = primitives.create(AggregateFunction.SUM, List.of(value), Calls.getSumType(value.type()));
         int smallestScale = parts.scales().first();

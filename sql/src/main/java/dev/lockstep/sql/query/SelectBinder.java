@@ -50,7 +50,7 @@ final class SelectBinder {
         if (select.grouping() != null
                 || select.distinct()
                 || !select.distinctKeys().isEmpty()) {
-            level.shareBindings();
+            level.shareVariables();
         }
         level.setClause(Clause.HAVING);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindCondition(select.having()));
@@ -80,7 +80,7 @@ final class SelectBinder {
                                     .toList());
             having.forEach(rows::filter);
         }
-        addWindows();
+        addWindows(isGrouped ? List.of() : level.getInputOrdering());
         return projectColumns(selectList, columns, ordering, distinctKeys);
     }
 
@@ -117,11 +117,12 @@ final class SelectBinder {
                 List.copyOf(requireNonNull(level.getWindows().get(order)).keySet()));
     }
 
-    private void addWindows() {
+    private void addWindows(List<SortKey> inputOrdering) {
         // Lowering every operand first makes a nested window function an error.
         rows.lowerAll(listWindowOperands());
         level.getWindows().forEach((order, calls) -> {
-            Window lowered = (Window) LogicalPlans.mapExpressions(createWindow(order), rows::lower);
+            Window lowered = (Window) LogicalPlans.mapExpressions(
+                    WindowPlans.applyInputOrdering(createWindow(order), inputOrdering), rows::lower);
             rows.extend(
                     WindowPlans.create(rows.getPlan(), lowered.partitionKeys(), lowered.ordering(), lowered.calls()),
                     calls.values());

@@ -24,6 +24,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one window function call to an expression over the variables of primitive {@link WindowFunction}s. */
@@ -108,6 +109,13 @@ final class WindowBinder {
     }
 
     private Expression expandFunction(List<Expression> arguments) {
+        if (Set.of("ntile", "nth_value").contains(call.name()) && evaluateInteger(arguments.getLast()) == null) {
+            return new Literal(
+                    null,
+                    arguments.size() == 1
+                            ? DataType.INTEGER
+                            : Coercions.resolveUnknown(arguments.getFirst()).type());
+        }
         return switch (call.name()) {
             case "row_number" -> createRank(WindowFunction.ROW_NUMBER);
             case "rank" -> createRank(WindowFunction.RANK);

@@ -53,6 +53,31 @@ final class WindowPlans {
         return Plans.project(join, columns);
     }
 
+    /** Makes a window without ORDER BY take its rows in {@code inputOrdering}, while they all remain peers. */
+    static Window applyInputOrdering(Window window, List<SortKey> inputOrdering) {
+        if (inputOrdering.isEmpty()
+                || !window.ordering().isEmpty()
+                || window.calls().stream().allMatch(WindowPlans::aggregatesWholePartition)) {
+            return window;
+        }
+        List<WindowCall> calls = window.calls().stream()
+                .map(call -> switch (call.function()) {
+                    case ROW_NUMBER, LAG, LEAD -> call;
+                    case RANK, DENSE_RANK ->
+                        new WindowCall(
+                                WindowFunction.FIRST_VALUE,
+                                List.of(Plans.createBigint(1)),
+                                WindowFrame.DEFAULT,
+                                call.type());
+                    default ->
+                        call.frame().unit() == WindowFrame.Unit.ROWS
+                                ? call
+                                : new WindowCall(call.function(), call.arguments(), WindowFrame.PARTITION, call.type());
+                })
+                .toList();
+        return new Window(window.input(), window.partitionKeys(), inputOrdering, calls);
+    }
+
     /** Without an ordering all rows of a partition are peers, so the default frame holds them all. */
     private static boolean aggregatesWholePartition(WindowCall call) {
         return UNORDERED_AGGREGATES.contains(call.function()) && call.frame().equals(WindowFrame.DEFAULT);
