@@ -111,7 +111,7 @@ public final class ValueChecker {
             throw createError(ErrorCode.NUMERIC_OUT_OF_RANGE, "...", "has over " + MAX_NUMERIC_DIGITS + " digits");
         }
         if (type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ) {
-            if (Words.isInfinite(word)) {
+            if (Words.isInline(word) && Words.isInfinite(word)) {
                 return;
             }
             throw createError(ErrorCode.DATETIME_OUT_OF_RANGE, word, "is out of range for " + type);

@@ -42,9 +42,10 @@ public final class Words {
         return ((word ^ NULL) >>> SPECIAL_BITS) - 1;
     }
 
-    /** Returns whether the word of a date or timestamp is one of the two infinities. */
+    /** Returns whether the inline word of a date or timestamp is one of the two infinities. */
     public static boolean isInfinite(long word) {
-        return word == INFINITY || word == NEGATIVE_INFINITY;
+        // Adding 1 wraps INFINITY around to the smallest word, which saves a comparison.
+        return word + 1 <= NEGATIVE_INFINITY + 1;
     }
 
     public static boolean isHandle(long word) {

@@ -30,6 +30,9 @@ public final class InexactDecimalFunctions {
     private static final double LOG10_OF_E = 0.434294481903252;
     private static final int ESTIMATE_DIGITS = 8;
 
+    /** The guard digits cannot decide the rounding of a result that is this near a tie, in units of its last digit. */
+    private static final double TIE_DISTANCE = 1e-6;
+
     private InexactDecimalFunctions() {}
 
     @SqlFunction(ScalarFunction.SQRT)
@@ -142,7 +145,13 @@ public final class InexactDecimalFunctions {
         }
         MathContext context = new MathContext(Math.max(0, exponent + scale) + GUARD_DIGITS);
         WorkBudget.chargeCurrent(WORK_UNITS_PER_SQUARED_DIGIT * context.getPrecision() * context.getPrecision());
-        return computation.apply(context).setScale(scale, RoundingMode.HALF_UP);
+        BigDecimal result = computation.apply(context);
+        BigDecimal dropped =
+                result.subtract(result.setScale(scale, RoundingMode.DOWN)).abs().movePointRight(scale);
+        if (Math.abs(dropped.doubleValue() - 0.5) < TIE_DISTANCE) {
+            result = computation.apply(new MathContext(2 * context.getPrecision()));
+        }
+        return result.setScale(scale, RoundingMode.HALF_UP);
     }
 
     /** Keeps enough digits of a value near 1, whose logarithm depends on its distance from 1. */

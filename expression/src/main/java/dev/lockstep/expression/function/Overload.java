@@ -21,7 +21,7 @@ public record Overload(List<TypeKind> parameters, TypeKind result, Method method
 
     /** Returns whether a call may have arguments of exactly these kinds. */
     boolean acceptsKinds(List<TypeKind> kinds) {
-        return kinds.size() == parameters.size() + 1 && readsSessionZone()
+        return (kinds.size() == parameters.size() + 1 && readsSessionZone())
                 ? parameters.equals(kinds.subList(0, parameters.size()))
                 : parameters.equals(kinds);
     }
