@@ -48,6 +48,7 @@ esac
 
 directory=$(mktemp -d)
 trap 'run_cluster_command stop >/dev/null; rm -r "$directory"' EXIT
+trap 'tail -n 12 "$directory"/logs/*.log >&2' ERR
 
 run_cluster_command() {
   "$home/bin/lockstep" cluster "$@" --data-directory "$directory"

@@ -208,6 +208,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public long getShardHeapBytes() {
+        return ingest.getAdmission().getShardHeapBytes();
+    }
+
+    @Override
     public long getWriteHeadroomBytes() {
         return ingest.getAdmission().getComputedBytesLimit();
     }

@@ -1,10 +1,12 @@
 package dev.lockstep.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,6 +71,17 @@ class IncrementalPlanningTest {
                 .allMatch(view -> base.getPhysicalPlan().findSink(view.id()) != null);
         assertThat(listFingerprints(applyAndPlan(base, "DROP TABLE sales, buyers CASCADE")))
                 .isEmpty();
+    }
+
+    @Test
+    void refusesOnlyGrowthBeyondTheHeapOfAShard() {
+        Catalog base = applyAndPlan(TestPlans.createCatalog(), formatCreation(0, QUERIES.getFirst()));
+        Catalog grown = applyAndPlan(base, formatCreation(1, QUERIES.getLast()));
+
+        assertThatThrownBy(() -> DefinitionLimits.checkShardHeap(base, grown, 1000))
+                .hasMessageContaining("on each shard");
+        DefinitionLimits.checkShardHeap(base, grown, 1 << 20);
+        DefinitionLimits.checkShardHeap(base, applyAndPlan(base, "DROP MATERIALIZED VIEW v0"), 1000);
     }
 
     private static String formatCreation(int index, String query) {

@@ -33,6 +33,11 @@ public interface Backend {
     /** Briefly holds back all other transactions' writes, and returns the action that resumes them. */
     CompletableFuture<Runnable> pauseInput();
 
+    /** Returns the smallest worker heap, divided by a worker's number of shards. */
+    default long getShardHeapBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Chooses the timestamp of a read. */
     CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
 

@@ -91,6 +91,7 @@ final class PendingCatalog {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
             Catalog next = Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
+            DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
             waiter.checkCanceled();
             try {
                 return committer.apply(next);

@@ -40,7 +40,7 @@ final class UndoLog {
     private final BlockHeap heap;
     private final ValuePool pool;
     private final int width;
-    private final List<Block> blocks = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>(0);
     private long stepTimestamp;
     private long lastRemovalTimestamp;
     private int stepRowLimit;

@@ -37,7 +37,7 @@ public final class ExchangeOperator extends StreamOperator {
     private final HeapLedger.Charge charge;
     private final ChunkBuffer unsentRows;
     private final ChunkBuffer localRows;
-    private final List<ByteReader> receivedRuns = new ArrayList<>();
+    private final List<ByteReader> receivedRuns = new ArrayList<>(0);
     private int channel;
     private long encodedBytes;
 

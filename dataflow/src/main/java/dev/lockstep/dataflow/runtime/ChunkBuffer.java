@@ -13,7 +13,7 @@ public final class ChunkBuffer {
     private final ArrayPool<long[]> arrays;
     private final HeapLedger.Charge charge;
     private final int width;
-    private final List<Batch> chunks = new ArrayList<>();
+    private final List<Batch> chunks = new ArrayList<>(0);
 
     public ChunkBuffer(int width, Scratch scratch) {
         this.arrays = scratch.getWordArrays();

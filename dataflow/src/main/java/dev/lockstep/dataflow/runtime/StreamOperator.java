@@ -27,7 +27,7 @@ public abstract class StreamOperator {
     protected final OperatorContext context;
     protected final ValuePool pool;
     protected final Scratch scratch;
-    private final List<Edge> consumers = new ArrayList<>();
+    private final List<Edge> consumers = new ArrayList<>(0);
     private final OperatorTimer timer;
 
     private final OperatorUsage usage = new OperatorUsage();

@@ -21,7 +21,7 @@ final class DeltaWriter {
     private final ValuePool pool;
     private final Scratch scratch;
     private final HeapLedger.Charge charge;
-    private final List<Block> blocks = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>(0);
 
     /** One view's encoded rows of one chunk. */
     @SuppressWarnings("ArrayRecordComponent")

@@ -37,7 +37,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     private final int routeCount;
     private final DeltaWriter writer;
-    private final List<ViewRows> storedViews = new ArrayList<>();
+    private final List<ViewRows> storedViews = new ArrayList<>(0);
     private final int[] viewColumns;
     private final int[] storedColumns;
     /** The stored columns followed by the route index, or null if the input is consolidated. */

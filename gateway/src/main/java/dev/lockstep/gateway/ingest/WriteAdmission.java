@@ -49,6 +49,11 @@ public final class WriteAdmission {
                 _ -> scheduleNext.run());
     }
 
+    /** See {@link WriteCapacity#shardHeapBytes}. Thread-safe. */
+    public long getShardHeapBytes() {
+        return capacity.shardHeapBytes();
+    }
+
     /** Returns the bytes of values that a SQL transaction may compute. Thread-safe. */
     public long getComputedBytesLimit() {
         return Math.min(MAX_COMPUTED_BYTES, capacity.getHeadroomBytes());

@@ -137,6 +137,10 @@ public final class Catalog {
         return tables.listValues();
     }
 
+    int getTableCount() {
+        return tables.getSize();
+    }
+
     /** Returns the plain and the materialized views. */
     public List<CatalogView> getViews() {
         return ImmutableList.copyOf(Iterables.filter(getRelations(), CatalogView.class));

@@ -21,6 +21,12 @@ public final class DefinitionLimits {
 
     private static final int BYTES_PER_EXPRESSION = 96;
 
+    // The measured heap of one shard's objects, with uncompressed references.
+    private static final long BYTES_PER_OPERATOR = 1300;
+    private static final long BYTES_PER_VIEW = 2700;
+    private static final long BYTES_PER_TABLE = 3200;
+    private static final double MAX_SHARD_HEAP_FRACTION = 0.7;
+
     private PersistentMap<Integer, Catalog.RelationEntry> measuredRelations = PersistentMap.createEmpty();
     private long totalBytes;
 
@@ -37,6 +43,25 @@ public final class DefinitionLimits {
         if (growthBytes > 0) {
             checkLimit("all definitions of tables and views", measureTotalBytes(next), MAX_TOTAL_BYTES);
         }
+    }
+
+    /** Throws LIMIT_EXCEEDED if the planned {@code next} adds relations whose objects a shard's share of the heap cannot hold. */
+    public static void checkShardHeap(Catalog base, Catalog next, long shardHeapBytes) {
+        long sizeBytes = estimateShardBytes(next);
+        long limitBytes = (long) (MAX_SHARD_HEAP_FRACTION * shardHeapBytes);
+        if (next.getNextId() > base.getNextId() && sizeBytes > Math.max(limitBytes, estimateShardBytes(base))) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the tables and operators would take sizeBytes=%d of heap on each shard, above the limit of %d; drop some, or give the workers a larger heap or fewer threads",
+                    sizeBytes,
+                    limitBytes);
+        }
+    }
+
+    private static long estimateShardBytes(Catalog catalog) {
+        return BYTES_PER_OPERATOR * catalog.getPhysicalPlan().getNodeCount()
+                + BYTES_PER_VIEW * catalog.getPhysicalPlan().getViewCount()
+                + BYTES_PER_TABLE * catalog.getTableCount();
     }
 
     /** Measures only the relations that differ from those of the last call. */

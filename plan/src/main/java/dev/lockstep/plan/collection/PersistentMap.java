@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PersistentMap<K extends Comparable<K>, V> {
     private final @Nullable Node<K, V> root;
+    private final int size;
 
     /** A key whose value differs between two maps. A null value means that the key is absent. */
     public record Change<K, V>(
@@ -38,12 +39,17 @@ public final class PersistentMap<K extends Comparable<K>, V> {
             @Nullable Node<K, V> match,
             @Nullable Node<K, V> upper) {}
 
-    private PersistentMap(@Nullable Node<K, V> root) {
+    private PersistentMap(@Nullable Node<K, V> root, int size) {
         this.root = root;
+        this.size = size;
     }
 
     public static <K extends Comparable<K>, V> PersistentMap<K, V> createEmpty() {
-        return new PersistentMap<K, V>(null);
+        return new PersistentMap<K, V>(null, 0);
+    }
+
+    public int getSize() {
+        return size;
     }
 
     public @Nullable V get(K key) {
@@ -74,11 +80,12 @@ public final class PersistentMap<K extends Comparable<K>, V> {
     public PersistentMap<K, V> withValue(K key, @Nullable V value) {
         Split<K, V> split = splitTree(root, key);
         if (value == null) {
-            return split.match == null ? this : new PersistentMap<>(joinTrees(split.lower, split.upper));
+            return split.match == null ? this : new PersistentMap<>(joinTrees(split.lower, split.upper), size - 1);
         }
         int priority = split.match == null ? ThreadLocalRandom.current().nextInt() : split.match.priority;
         Node<K, V> node = new Node<>(key, value, priority, null, null);
-        return new PersistentMap<>(joinTrees(joinTrees(split.lower, node), split.upper));
+        return new PersistentMap<>(
+                joinTrees(joinTrees(split.lower, node), split.upper), split.match == null ? size + 1 : size);
     }
 
     public PersistentMap<K, V> withoutKey(K key) {

@@ -47,6 +47,14 @@ public final class PhysicalPlan {
         return nodesById.listValues();
     }
 
+    public int getNodeCount() {
+        return nodesById.getSize();
+    }
+
+    public int getViewCount() {
+        return sinksByViewId.getSize();
+    }
+
     public PhysicalNode getNode(int id) {
         return requireNonNull(nodesById.get(id));
     }

@@ -28,7 +28,7 @@ public final class RowStorage {
     private final Allocator allocator;
     private final int wordCount;
     private final long rowBytes;
-    private final List<Region> regions = new ArrayList<>();
+    private final List<Region> regions = new ArrayList<>(0);
     private final IntArrayList freeRows = new IntArrayList();
     private final RowBits liveRows = new RowBits();
     private final RegionSet regionSet;

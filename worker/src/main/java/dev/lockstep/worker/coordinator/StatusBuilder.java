@@ -46,10 +46,21 @@ final class StatusBuilder {
     }
 
     WriteCapacity buildWriteCapacity() {
-        return serving.getWorkers().stream()
+        var workers = serving.getWorkers().stream()
                 .map(health::findWorker)
                 .filter(Objects::nonNull)
-                .map(worker -> new WriteCapacity(worker.address(), worker.memory(), serving.getGroupCount()))
+                .toList();
+        long minHeapBytes = workers.stream()
+                .mapToLong(worker -> worker.memory().maxHeapBytes())
+                .filter(bytes -> bytes > 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return workers.stream()
+                .map(worker -> new WriteCapacity(
+                        worker.address(),
+                        worker.memory(),
+                        serving.getGroupCount(),
+                        minHeapBytes / serving.shardsPerGroup()))
                 .min(Comparator.comparingLong(WriteCapacity::getHeadroomBytes))
                 .orElse(WriteCapacity.UNKNOWN);
     }

@@ -5,9 +5,13 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.worker.status.MemoryStatus;
 import org.jspecify.annotations.Nullable;
 
-/** The account of the serving worker with the least headroom, which is null if no worker has reported. */
-public record WriteCapacity(@Nullable Address worker, MemoryStatus memory, int groupCount) {
-    public static final WriteCapacity UNKNOWN = new WriteCapacity(null, MemoryStatus.UNKNOWN, 0);
+/**
+ * The account of the serving worker with the least headroom, which is null if no worker has reported.
+ *
+ * @param shardHeapBytes the smallest heap of a serving worker, divided by its number of shards
+ */
+public record WriteCapacity(@Nullable Address worker, MemoryStatus memory, int groupCount, long shardHeapBytes) {
+    public static final WriteCapacity UNKNOWN = new WriteCapacity(null, MemoryStatus.UNKNOWN, 0, Long.MAX_VALUE);
 
     /** Returns the bytes by which one replica of the state may still grow, if the growth is spread evenly over the groups. */
     public long getHeadroomBytes() {

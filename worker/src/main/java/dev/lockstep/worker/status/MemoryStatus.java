@@ -16,8 +16,9 @@ public record MemoryStatus(
         long valueBytes,
         long operatorHeapBytes,
         long budgetBytes,
-        long spillLimitBytes) {
-    public static final MemoryStatus UNKNOWN = new MemoryStatus(0, 0, 0, 0, 0, 0);
+        long spillLimitBytes,
+        long maxHeapBytes) {
+    public static final MemoryStatus UNKNOWN = new MemoryStatus(0, 0, 0, 0, 0, 0, 0);
 
     public static MemoryStatus measureBudget(MemoryBudget budget) {
         return new MemoryStatus(
@@ -26,7 +27,8 @@ public record MemoryStatus(
                 budget.getUsedBytes(MemoryUse.VALUES),
                 budget.getHeap().getUsedBytes(),
                 budget.getLimitBytes(),
-                budget.getSpillLimitBytes());
+                budget.getSpillLimitBytes(),
+                Runtime.getRuntime().maxMemory());
     }
 
     /** Returns the bytes by which the state may still grow. */
