@@ -46,7 +46,7 @@ final class WorkerMemoryIT {
         cluster = new RunningCluster(
                 directory,
                 new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "-Xmx256m -Xms256m -XX:MaxNewSize=64m"),
-                "--log-nodes 1 --sequencers 1 --node-option threads=2 --node-option memory-budget=24MB --node-option spill-limit=400MB");
+                "--log-nodes 1 --sequencers 1 --node-option threads=2 --node-option memory-budget=24MB --node-option spill-limit=200MB");
         database = cluster.getDatabase();
         database.execute("""
             CREATE TABLE docs (id bigint PRIMARY KEY, body text NOT NULL);

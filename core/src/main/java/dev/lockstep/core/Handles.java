@@ -1,7 +1,5 @@
 package dev.lockstep.core;
 
-import java.util.Arrays;
-
 /**
  * Operations on the handles in a column of words. Handles and inline words mix unpredictably in a column of short and long
  * texts, so they first list the handles without branching. An instance holds scratch space, so one thread owns it.
@@ -22,9 +20,11 @@ public final class Handles {
     public static long sumByteCounts(Batch rows, ValuePool pool) {
         long sizeBytes = 0;
         for (long[] words : rows.getColumns()) {
-            for (int row = areInline(words, 0, rows.getRowCount()) ? rows.getRowCount() : 0;
-                    row < rows.getRowCount();
-                    row++) {
+            if (areInline(words, 0, rows.getRowCount())) {
+                continue;
+            }
+            pool.prefetchHandles(words, 0, rows.getRowCount());
+            for (int row = 0; row < rows.getRowCount(); row++) {
                 sizeBytes += Words.isHandle(words[row]) ? pool.getByteCount(words[row]) : 0;
             }
         }
@@ -33,10 +33,11 @@ public final class Handles {
 
     /** Returns the end of the shortest run of rows from {@code from} on whose handles have at least {@code sizeBytes}, or {@code to}. */
     public static int findSizeLimit(long[][] columns, int from, int to, long sizeBytes, ValuePool pool) {
-        if (Arrays.stream(columns).allMatch(words -> areInline(words, from, to))) {
-            return to;
+        boolean hasOnlyInlineWords = true;
+        for (long[] words : columns) {
+            hasOnlyInlineWords &= areInline(words, from, to);
         }
-        int end = from;
+        int end = hasOnlyInlineWords ? to : from;
         for (long remainingBytes = sizeBytes; end < to && remainingBytes > 0; end++) {
             for (long[] words : columns) {
                 remainingBytes -= Words.isHandle(words[end]) ? pool.getByteCount(words[end]) : 0;

@@ -61,13 +61,18 @@ final class PoolPage {
         return entryCount == CAPACITY;
     }
 
-    long getHash(int index) {
-        return getWord(index, HASH);
+    /** Returns the address of the entries, which {@link #addEntry} may change. */
+    long getAddress() {
+        return address;
+    }
+
+    static long getHash(PoolMemory memory, long pageAddress, int index) {
+        return memory.getWord(pageAddress, ENTRY_WORDS * index + HASH);
     }
 
     /** Loads both ends of an entry into the cache, and returns a value that depends on them. */
-    long loadEntry(int index) {
-        return getWord(index, HASH) + getWord(index, LAST_BYTES);
+    static long loadEntry(PoolMemory memory, long pageAddress, int index) {
+        return getHash(memory, pageAddress, index) + memory.getWord(pageAddress, ENTRY_WORDS * index + LAST_BYTES);
     }
 
     /** Changes an entry's reference count and returns the new one. */

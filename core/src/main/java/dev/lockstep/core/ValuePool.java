@@ -29,6 +29,10 @@ public final class ValuePool {
     private @Nullable PoolPage[] pages = new PoolPage[1];
 
     private final @Nullable PoolIndex[] partitions = new PoolIndex[1 << PARTITION_BITS];
+
+    /** The pages' addresses, so that a loop over handles is short enough to overlap many misses. A freed page has the first one's. */
+    private long[] pageAddresses = new long[1];
+
     private final PoolMemory memory;
     private final BitSet fullPages = new BitSet();
     private final IntStack pagesToSweep = new IntStack();
@@ -113,7 +117,7 @@ public final class ValuePool {
         long sum = 0;
         for (int index = from; index < to && entryCount >= MIN_PREFETCHED_ENTRY_COUNT; index++) {
             if (Words.isHandle(words[index])) {
-                sum += getPage(words[index]).loadEntry(getIndex(words[index]));
+                sum += loadEntry(words[index]);
             }
         }
         checksum += sum;
@@ -144,7 +148,7 @@ public final class ValuePool {
 
     /** Returns a pool-independent input for {@link Hashing#combine}: the word itself, or a handle's content hash. */
     public long hash(long word) {
-        return Words.isHandle(word) ? getPage(word).getHash(getIndex(word)) : word;
+        return Words.isHandle(word) ? getHash(word) : word;
     }
 
     /** Returns this pool's word for a word of sourcePool. */
@@ -183,6 +187,7 @@ public final class ValuePool {
     /** Discards all values of a pool whose memory has been freed, so that a later use of a handle throws. */
     public void detachMemory() {
         pages = new PoolPage[0];
+        pageAddresses = new long[0];
         Arrays.fill(partitions, null);
     }
 
@@ -212,7 +217,7 @@ public final class ValuePool {
     private void prefetchSweepBlock() {
         long sum = 0;
         for (int index = 0; index < sweepBlockSize; index++) {
-            sum += getPage(sweepBlock[index]).loadEntry(getIndex(sweepBlock[index]));
+            sum += loadEntry(sweepBlock[index]);
         }
         for (int index = 0; index < sweepBlockSize; index++) {
             long hash = hash(Words.FIRST_HANDLE + sweepBlock[index]);
@@ -247,6 +252,7 @@ public final class ValuePool {
     private int addEntry(long hash, byte[] bytes, int offset, int length) {
         PoolPage page = openPage();
         int entry = Math.multiplyExact(openPageIndex, PoolPage.CAPACITY) + page.addEntry(hash, bytes, offset, length);
+        pageAddresses[openPageIndex] = page.getAddress();
         if (page.isFull()) {
             fullPages.set(openPageIndex);
             openPageIndex = fullPages.nextClearBit(openPageIndex);
@@ -260,6 +266,7 @@ public final class ValuePool {
     private PoolPage openPage() {
         if (openPageIndex == pages.length) {
             pages = Arrays.copyOf(pages, 2 * openPageIndex);
+            pageAddresses = Arrays.copyOf(pageAddresses, pages.length);
         }
         PoolPage page = pages[openPageIndex];
         if (page == null) {
@@ -278,7 +285,7 @@ public final class ValuePool {
     private void removeEntry(int entry) {
         int pageIndex = entry >>> PoolPage.INDEX_BITS;
         PoolPage page = getPage(entry);
-        long hash = page.getHash(getIndex(entry));
+        long hash = getHash(entry);
         getPartition(hash).remove(hash, entry);
         entryCount--;
         contentBytes -= getByteCount(entry);
@@ -290,7 +297,18 @@ public final class ValuePool {
         if (page.isEmpty() && pageIndex > 0) {
             page.free();
             pages[pageIndex] = null;
+            pageAddresses[pageIndex] = pageAddresses[0];
         }
+    }
+
+    private long getHash(long handleOrEntry) {
+        return PoolPage.getHash(
+                memory, pageAddresses[(int) handleOrEntry >>> PoolPage.INDEX_BITS], getIndex(handleOrEntry));
+    }
+
+    private long loadEntry(long handleOrEntry) {
+        return PoolPage.loadEntry(
+                memory, pageAddresses[(int) handleOrEntry >>> PoolPage.INDEX_BITS], getIndex(handleOrEntry));
     }
 
     private PoolPage getPage(long handleOrEntry) {

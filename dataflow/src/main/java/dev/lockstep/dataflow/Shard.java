@@ -23,6 +23,7 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
+import dev.lockstep.dataflow.runtime.GrowthLimiter;
 import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
@@ -107,6 +108,7 @@ public final class Shard implements AutoCloseable {
                 shardIndex, shardCount, this::getLimits, store, new Scratch(), errors, timer, this::reportFailure);
         heap = context.scratch().getHeap();
         heap.attachShard(store.getAllocator(), timer::getRunningOperator, this::reportFailure);
+        GrowthLimiter.limitShard(context);
         plans = new PlanManager(context, tables, reader, outboxes);
         control = new ShardControl(context, plans, configuration.backfillRowsPerStep(), planState.control());
         plans.restoreState(planState, isRescaled);

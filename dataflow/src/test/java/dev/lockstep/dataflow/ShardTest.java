@@ -45,6 +45,8 @@ import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.memory.MemoryBudget;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +58,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -179,6 +182,28 @@ final class ShardTest {
             try (ShardRestorer restorer = new ShardRestorer(configuration, List.of(writer.finish(List.of())))) {
                 assertThatThrownBy(restorer::finish).hasMessageContainingAll("the checkpoint lacks", "/groups");
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"max_operator_heap=4194304", "spill-limit=0"})
+    void viewThatExhaustsTheAccountFailsAloneAndReleasesItsHeap(String limit, @TempDir Path directory) {
+        boolean limitsHeap = limit.contains("heap");
+        try (MemoryBudget budget = MemoryBudget.create(
+                        16 << 20, limitsHeap ? 4 << 20 : Long.MAX_VALUE, limitsHeap ? Long.MAX_VALUE : 0, directory);
+                LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false)) {
+            catalog = TestTables.createCatalog(
+                    catalog, createPlan(builder -> addJoin(builder, Expressions.TRUE), ShardTest::addSum));
+            engine.step(1, List.of(), catalog);
+            insertRows(FACTS, 0, 1300, id -> 0);
+            insertRows(OTHERS, 0, 1300, id -> 0);
+
+            StepOutput output = engine.step(2, segments, null).getFirst();
+
+            assertThat(listFailedViews(List.of(output))).containsExactly(JOIN_VIEW);
+            assertThat(output.errors().getFirst().toString()).contains(limit);
+            assertThat(output.deltas()).extracting(ViewDelta::viewId).containsExactly(SUM_VIEW);
+            assertThat(budget.getHeap().getUsedBytes()).isZero();
         }
     }
 

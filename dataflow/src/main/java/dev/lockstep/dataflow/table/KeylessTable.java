@@ -9,12 +9,14 @@ import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.chunk.MissingChunks;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
@@ -126,9 +128,30 @@ public final class KeylessTable extends BaseTable {
 
     /** Appends the rows that were at a position at a readable timestamp. */
     public void readChunk(long position, long timestamp, Batch rows) {
+        readChunk(position, timestamp, rows, store.getPool());
+    }
+
+    /**
+     * Passes each chunk and its position to {@code visitor} until that returns false. The values are in {@code scanPool}, which is
+     * swept after each chunk, so a scan needs no memory for the table's values.
+     */
+    public void scanChunks(ValuePool scanPool, BiPredicate<Batch, Long> visitor) {
+        Batch rows = new Batch(getDefinition().columns().size());
+        boolean continues = true;
+        for (long sequence = log.getFirstSequence(), limit = log.getSequenceLimit();
+                continues && sequence < limit;
+                sequence++) {
+            rows.clear();
+            readChunk(sequence, store.getTimestamp(), rows, scanPool);
+            continues = rows.isEmpty() || visitor.test(rows, sequence);
+            scanPool.sweep();
+        }
+    }
+
+    private void readChunk(long position, long timestamp, Batch rows, ValuePool pool) {
         Chunk chunk = log.read(position, timestamp);
         if (!chunk.isEmpty()) {
-            codec.decodeBatch(new ByteReader(chunk.bytes()), rows, store.getPool());
+            codec.decodeBatch(new ByteReader(chunk.bytes()), rows, pool);
         }
     }
 
@@ -236,12 +259,15 @@ public final class KeylessTable extends BaseTable {
         RowEditor editor = group.shape().getKind().isDelete()
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
-        try (RowSelector selector = rule.createSelector(getRowCount())) {
-            for (long sequence = log.getFirstSequence(), limit = log.getSequenceLimit(); sequence < limit; sequence++) {
-                if (selector.selectRows(loadChunk(sequence))) {
-                    editChunk(sequence, loadedRows, editor, context);
+        ValuePool scanPool = new ValuePool();
+        try (RowSelector selector = new RuleEvaluator(group.shape().getRule(), getDefinition(), scanPool, context)
+                .createSelector(getRowCount())) {
+            scanChunks(scanPool, (rows, sequence) -> {
+                if (selector.selectRows(rows)) {
+                    editChunk(sequence, loadChunk(sequence), editor, context);
                 }
-            }
+                return true;
+            });
         }
     }
 

@@ -5,6 +5,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.state.RowTable;
 import java.util.Arrays;
@@ -36,6 +37,11 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
 
     @Override
     public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
+        if (table instanceof KeylessTable keylessTable) {
+            ValuePool scanPool = new ValuePool();
+            keylessTable.scanChunks(scanPool, (chunk, _) -> consumer.acceptRows(chunk, scanPool));
+            return;
+        }
         Batch rows = new Batch(table.getDefinition().columns().size());
         boolean continues = true;
         for (long position = 0, end; continues && position < table.getPositionLimit(); position = end) {

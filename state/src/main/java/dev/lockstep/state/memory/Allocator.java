@@ -55,6 +55,11 @@ public final class Allocator implements AutoCloseable {
         heapBytes = sizeBytes;
     }
 
+    /** Runs {@code listener} before each huge page that a region commits. It must not access the state. */
+    public void setGrowthListener(Runnable listener) {
+        placement.setGrowthListener(listener);
+    }
+
     public MemoryBudget getBudget() {
         return budget;
     }

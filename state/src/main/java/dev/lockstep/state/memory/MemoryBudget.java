@@ -109,6 +109,12 @@ public final class MemoryBudget implements AutoCloseable {
         return Math.min(spillLimitBytes, diskBytes - diskBytes / DISK_RESERVE_DIVISOR);
     }
 
+    /** Returns whether the state exceeds the memory limit and the spill limit together. */
+    public boolean isExhausted() {
+        long excessBytes = getResidentBytes() + getSpilledBytes() - limitBytes;
+        return excessBytes > 0 && excessBytes > getSpillLimitBytes();
+    }
+
     private long getFreeDiskBytes() {
         return spillFile == null ? 0 : spillFile.getUsableBytes();
     }

@@ -30,6 +30,7 @@ final class PagePlacement {
     private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
     private final ReadBatch readBatch = new ReadBatch();
     private final FramePool frames;
+    private Runnable growthListener = () -> {};
     private int extentCount;
     private long prefaultCount;
     private long readCount;
@@ -84,8 +85,13 @@ final class PagePlacement {
         cacheEvictions.add(eviction);
     }
 
+    void setGrowthListener(Runnable listener) {
+        growthListener = listener;
+    }
+
     /** Returns whether another page of {@code set} may be in memory, after spilling a less valuable one if need be. */
     boolean tryReservePage(RegionSet set) {
+        growthListener.run();
         return budget.hasRoom(set.getResidency()) || tryDisplaceFor(set);
     }
 
