@@ -61,3 +61,20 @@ The upstream's clock is not involved. On an idle source, 60 of 60 reads passed a
 pgjdbc uses the status interval, then 500 ms, as the socket's timeout, and ignores a timeout in the middle of a message. That is the
 likely reason why a pause of 1.2 s cost 11 to 45 s: the garbled stream counted as a permanent failure, with a doubling delay. The
 interval is now 20 s, and the source sends its own status.
+
+## Load and rate
+
+`benchmarks/postgres-source.sh`, on a shared 32-core machine. Each row is one run, and the load average makes them incomparable.
+
+| Accounts | Load average | Segments in flight | Load after the kill | Catch-up, transactions/s | Unlimited `pgbench`: upstream; mirrored |
+|---|---|---|---|---|---|
+| 2M | 40 | 1 | 17 s | Too short to measure | 18,200; 17,000 |
+| 4M, under `jstack` | 46 | 1 | 47 s | 29,700 | 17,500; 17,300 |
+| 40M | 80, and 240 in the last phase | 8 | 247 s | 33,000 | 7,500; 6,800 |
+
+Stack samples of the 4M run showed the snapshot mostly waiting for the workers to publish the previous part, and the catch-up waiting
+for the one segment in flight in about 40% of the samples. The gain of 8 segments was not measured by itself. The first runs failed
+their check: the sink created its tables before its first snapshot, so the poller saw them empty.
+
+With 512 MB heaps, 7,000 rows of 100 KB first killed both workers, whose text was still on the heap. With the value pool off the heap they
+load, and so does a streamed value of 100 MB, as an error in its cell.

@@ -163,8 +163,16 @@ final class ReleasedDataIT {
     }
 
     @Test
+    void makesEveryFilePrivate() throws Exception {
+        Process search = new ProcessBuilder("find", directory.resolve("cluster").toString(), "-perm", "/077").start();
+
+        assertThat(search.inputReader().lines()).isEmpty();
+    }
+
+    @Test
     void resumesSourcesAndSinks() throws Exception {
         Database upstream = new Database(() -> postgres.connect("postgres"));
+        String slotQuery = "SELECT slot_name FROM pg_replication_slots";
         upstream.execute("UPDATE mirrored SET amount = amount + 1 WHERE id < 10");
         try (var producer = broker.createProducer(Map.of())) {
             producer.send(new ProducerRecord<>("events", """
@@ -173,6 +181,8 @@ final class ReleasedDataIT {
         lockstep.execute("UPDATE items SET price = 77 WHERE id = 7");
 
         lockstep.waitForRows("TABLE mirrored", upstream.queryRows("TABLE mirrored"));
+        // The suffix is the generation of the first snapshot.
+        assertThat(upstream.queryRows(slotQuery)).singleElement().asString().endsWith("_1");
         lockstep.waitForRows("TABLE streamed", List.of("1", "2", "3"));
         String totalsQuery = "SELECT category, total, item_count FROM category_totals";
         upstream.waitForRows(totalsQuery, lockstep.queryRows(totalsQuery));

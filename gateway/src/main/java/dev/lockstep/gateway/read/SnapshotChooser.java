@@ -156,7 +156,7 @@ public final class SnapshotChooser {
                     timestamp,
                     catalogs.getCatalogAt(timestamp),
                     false,
-                    ages.getMinTimestamp(environment.getClock().getMonotonicMillis(), maxStalenessMillis));
+                    ages.getMinTimestamp(environment.getClock(), maxStalenessMillis));
         });
     }
 

@@ -1,6 +1,8 @@
 package dev.lockstep.gateway.read;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
+import dev.lockstep.transport.Clock;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,16 +25,18 @@ final class TimestampAges {
 
     /**
      * Returns the least timestamp that is known to be at most maxAgeMillis old. Before the oldest retained probe,
-     * timestamps are taken to advance at the rate of real time.
+     * timestamps are taken to advance at the rate of real time. They do not after an outage, so the wall clock limits the result too.
      */
-    long getMinTimestamp(long nowMillis, long maxAgeMillis) {
-        long cutoffMillis = LongMath.saturatedSubtract(nowMillis, maxAgeMillis);
+    long getMinTimestamp(Clock clock, long maxAgeMillis) {
+        long cutoffMillis = LongMath.saturatedSubtract(clock.getMonotonicMillis(), maxAgeMillis);
         Map.Entry<Long, Long> probe = timestampsBySentMillis.ceilingEntry(cutoffMillis);
         if (probe == null) {
             return Long.MAX_VALUE;
         }
         boolean isOldest = probe.getKey().equals(timestampsBySentMillis.firstKey());
-        return Math.max(
-                1, probe.getValue() + 1 - (isOldest ? LongMath.saturatedSubtract(probe.getKey(), cutoffMillis) : 0));
+        return Longs.max(
+                1,
+                LongMath.saturatedSubtract(clock.getWallMillis(), maxAgeMillis),
+                probe.getValue() + 1 - (isOldest ? LongMath.saturatedSubtract(probe.getKey(), cutoffMillis) : 0));
     }
 }
