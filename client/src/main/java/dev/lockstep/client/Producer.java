@@ -80,9 +80,13 @@ public final class Producer implements AutoCloseable {
     /** Blocks until every committed transaction is applied, or throws the failure of the last one. */
     public void flush() {
         checkNoOpenTransaction();
+        CompletableFuture<?> completion;
         lock.lock();
-        CompletableFuture<?> completion = sendAll();
-        lock.unlock();
+        try {
+            completion = sendAll();
+        } finally {
+            lock.unlock();
+        }
         LockstepClient.awaitResult(completion);
     }
 

@@ -245,7 +245,7 @@ public final class IngestStream {
             windowBytes -= releasedWindowBytes;
             advance();
         };
-        service.environment.whenComplete(stored, completion::accept, completion::accept);
+        service.environment.whenComplete(stored, completion, completion::accept);
     }
 
     private void addRefusal(LockstepException refusal) {
