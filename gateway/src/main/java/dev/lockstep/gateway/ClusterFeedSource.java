@@ -71,7 +71,11 @@ record ClusterFeedSource(
         Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
         List<Integer> columns =
                 IntStream.range(0, view.columns().size()).boxed().toList();
-        return readPage(new ReadRequest(view.id(), timestamp, filter, columns, ReadRequest.START), null);
+        ReadRequest request = new ReadRequest(view.id(), timestamp, filter, columns, ReadRequest.START);
+        return getViewState(view.id(), timestamp)
+                .thenCompose(state -> state.isSuspended()
+                        ? CompletableFuture.completedFuture(new RowPage(List.of(), null))
+                        : readPage(request, null));
     }
 
     @Override

@@ -102,6 +102,7 @@ final class Admission {
                         : LockstepException.format(
                                 ErrorCode.UNAVAILABLE, "view \"%s\" is still backfilling", view.name());
             }
+            subscriber.wasSuspended[viewIndex] = state.isSuspended();
             Optional<FeedEvent.ViewError> error = Optional.ofNullable(state.error())
                     .map(cause -> new FeedEvent.ViewError(viewIndex, cause.code(), cause.getMessage()));
             if (error.isEmpty() || !isResuming) {

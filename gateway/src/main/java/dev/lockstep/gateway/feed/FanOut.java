@@ -2,8 +2,6 @@ package dev.lockstep.gateway.feed;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
@@ -197,10 +195,7 @@ final class FanOut {
             for (Subscriber subscriber : getSubscribers()) {
                 int viewIndex = Iterables.indexOf(subscriber.views, view -> view.id() == viewId);
                 if (viewIndex >= 0 && subscriber.viewCursors[viewIndex] <= position) {
-                    subscriber.fail(LockstepException.format(
-                            ErrorCode.CURSOR_EXPIRED,
-                            "view \"%s\" was rebuilt; subscribe without a cursor",
-                            subscriber.views.get(viewIndex).name()));
+                    subscriber.failRebuiltView(viewIndex);
                 }
             }
         }
@@ -255,6 +250,10 @@ final class FanOut {
             if (error != null) {
                 viewErrors.add(new FeedEvent.ViewError(viewIndex, error.code(), error.getMessage()));
                 continue;
+            }
+            if (subscriber.wasSuspended[viewIndex]) {
+                subscriber.failRebuiltView(viewIndex);
+                return;
             }
             for (EncodedRows rows : buffers.encodeRows(buffer, subscriber.format, position)) {
                 parts.add(rows.toPart(viewIndex));

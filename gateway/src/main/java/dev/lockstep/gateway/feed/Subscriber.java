@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
@@ -27,6 +28,9 @@ final class Subscriber {
     final List<Interest> interests;
     final FeedFormat format;
     final long[] viewCursors;
+
+    /** By view index, whether the view was suspended at the first cursor. */
+    final boolean[] wasSuspended;
     /** By view index: the snapshot of a view that has been in error since, in {@link ColumnarFormat}. */
     final Map<Integer, List<byte[]>> withheldSnapshots = new HashMap<>(0);
 
@@ -48,6 +52,7 @@ final class Subscriber {
         this.sink = sink;
         this.format = sink.getFormat();
         this.viewCursors = new long[views.size()];
+        this.wasSuspended = new boolean[viewCursors.length];
     }
 
     void setCursor(long timestamp) {
@@ -97,5 +102,12 @@ final class Subscriber {
 
     void close() {
         isClosed = true;
+    }
+
+    void failRebuiltView(int viewIndex) {
+        fail(LockstepException.format(
+                ErrorCode.CURSOR_EXPIRED,
+                "view \"%s\" was rebuilt; subscribe without a cursor",
+                views.get(viewIndex).name()));
     }
 }

@@ -8,4 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isActive false before the view was created and while it backfills
  */
-public record ViewState(boolean isActive, @Nullable ViewError error) {}
+public record ViewState(boolean isActive, @Nullable ViewError error) {
+    public boolean isSuspended() {
+        return error != null && error.failure() != null;
+    }
+}
