@@ -31,9 +31,7 @@ public final class Scenario {
             for (int episode = 0; episode < EPISODE_COUNT; episode++) {
                 injector.runEpisode(EPISODE_DURATION);
                 waitForRecovery(workload, cluster);
-                if (injector.hasLostLogData()) {
-                    waitForRepair(cluster);
-                }
+                waitForRepair(cluster);
             }
             workload.checkHistory();
         } catch (AssertionError | RuntimeException failure) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class EngineSimulationTest {
     @Test
     void keepsInvariantsAndRecoversUnderRandomFaults() {
-        Seeds.assertSeedsPass(16, EngineSimulationTest::createWorkload);
+        Seeds.assertSeedsPass(24, EngineSimulationTest::createWorkload);
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster of the size that the property {@code lockstep.nodeCount} gives, with every answer checked. */
 class LargeClusterTest {
-    private static final int CLUSTER_SIZE = Integer.getInteger("lockstep.nodeCount", 50);
+    private static final int CLUSTER_SIZE = Integer.getInteger("lockstep.nodeCount", 100);
     private static final Duration TIMESTAMP_INTERVAL = Duration.ofMillis(200);
     private static final Duration MEASUREMENT = Duration.ofSeconds(4);
 

@@ -35,7 +35,7 @@ final class BankReader extends BankClient {
 
     /** Returns whether each permanent relation has since been read as of a time before the faults, or the window's start. */
     BooleanSupplier expectPastReads() {
-        unreadRelations.addAll(EnumSet.complementOf(EnumSet.of(BankRelation.POSTED)));
+        unreadRelations.addAll(EnumSet.complementOf(EnumSet.of(BankRelation.PAIRS, BankRelation.POSTED)));
         return unreadRelations::isEmpty;
     }
 
@@ -157,7 +157,9 @@ final class BankReader extends BankClient {
             ErrorCode code = LockstepException.from(failure).getCode();
             if (code == ErrorCode.DIVISION_BY_ZERO) {
                 observeRows(RowMultiset.ERROR);
-            } else if (selection.relation() == BankRelation.POSTED) {
+            } else if (selection.relation() == BankRelation.PAIRS && code == ErrorCode.LIMIT_EXCEEDED) {
+                recordProgress(timestamp);
+            } else if (selection.relation().isTransient()) {
                 checkFailure(failure, List.of(ErrorCode.TIMESTAMP_COMPACTED, ErrorCode.UNDEFINED_TABLE));
             } else if (code == ErrorCode.TIMESTAMP_COMPACTED) {
                 long ageMillis = simulation.getWallMillis() - timestamp;

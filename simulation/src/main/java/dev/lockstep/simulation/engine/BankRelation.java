@@ -32,12 +32,16 @@ enum BankRelation {
             WHERE posted_at > now() - interval '3 seconds' GROUP BY account_id"""),
     /** In error about a third of the time. */
     QUOTIENTS("CREATE MATERIALIZED VIEW quotients AS SELECT id, 1000 / (balance % 70) FROM accounts"),
+    /** Exists where nodes are added and drained, and exceeds the limits of some workers. */
+    PAIRS("""
+        CREATE MATERIALIZED VIEW pairs AS SELECT a.branch, count(*)
+        FROM accounts a JOIN accounts b ON a.branch = b.branch AND a.balance <> b.balance GROUP BY a.branch"""),
     /** Created and dropped again and again under load, and with a history that expires during a run. */
     POSTED("""
             CREATE MATERIALIZED VIEW posted WITH (history_retention = '2 seconds') AS SELECT owner, sum(amount)
             FROM postings JOIN accounts ON account_id = id GROUP BY owner""");
 
-    static final List<BankRelation> VIEWS = List.of(TOTAL, REGIONS, RICHEST, RANKED, RECENT, QUOTIENTS, POSTED);
+    static final List<BankRelation> VIEWS = List.of(TOTAL, REGIONS, RICHEST, RANKED, RECENT, QUOTIENTS, PAIRS, POSTED);
 
     private final String definition;
 
@@ -51,6 +55,11 @@ enum BankRelation {
 
     String getSqlName() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns whether the relation can be dropped or rebuilt during a run. */
+    boolean isTransient() {
+        return this == PAIRS || this == POSTED;
     }
 
     /** Returns whether the first column is a bigint that a {@link Selection} can filter on. */
@@ -93,6 +102,12 @@ enum BankRelation {
                 }
                 accounts.forEach(row -> rows.addRow(row.id(), 1000 / (row.balance() % 70)));
             }
+            case PAIRS ->
+                accounts.stream()
+                        .flatMap(row -> accounts.stream()
+                                .filter(other -> other.branch() == row.branch() && other.balance() != row.balance()))
+                        .collect(Collectors.groupingBy(Account::branch, Collectors.counting()))
+                        .forEach(rows::addRow);
             case POSTED ->
                 summarize(state.postings, row -> findOwner(state, row), Posting::amount)
                         .forEach((owner, amounts) -> rows.addRow(owner, amounts.getSum()));

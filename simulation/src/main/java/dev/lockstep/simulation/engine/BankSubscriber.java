@@ -33,6 +33,7 @@ final class BankSubscriber extends BankClient {
     private List<RowMultiset> contents = List.of();
     private @Nullable Long cursor;
     private boolean isResumable;
+    private boolean hasSeenSuspension;
     private @Nullable Connection connection;
 
     private final class Connection implements FeedSink {
@@ -81,9 +82,7 @@ final class BankSubscriber extends BankClient {
                     if (!isAmbiguous) {
                         checkFailure(
                                 failure,
-                                selections.getLast().relation() == BankRelation.POSTED
-                                        ? TRANSIENT_VIEW_CODES
-                                        : List.of());
+                                selections.getLast().relation().isTransient() ? TRANSIENT_VIEW_CODES : List.of());
                     }
                     cursor = failure.getCode().isRetryable() ? cursor : null;
                     disconnect();
@@ -118,6 +117,7 @@ final class BankSubscriber extends BankClient {
                 .map(selection -> selection.bindFeedView(catalog))
                 .toList();
         contents = Stream.generate(RowMultiset::new).limit(views.size()).toList();
+        hasSeenSuspension = false;
         cursor = null;
     }
 
@@ -166,6 +166,16 @@ final class BankSubscriber extends BankClient {
         List<Integer> failedIndexes =
                 event.errors().stream().map(FeedEvent.ViewError::viewIndex).toList();
         for (int index = 0; index < views.size(); index++) {
+            if (selections.get(index).relation() == BankRelation.PAIRS) {
+                Invariant.FINAL_OUTPUT.check(
+                        failedIndexes.contains(index) || !hasSeenSuspension,
+                        "a feed continued at timestamp=%d after its view was suspended",
+                        timestamp);
+                hasSeenSuspension = failedIndexes.contains(index);
+                if (hasSeenSuspension) {
+                    continue;
+                }
+            }
             RowMultiset rows = failedIndexes.contains(index)
                     ? RowMultiset.ERROR
                     : contents.get(index).copyRows();

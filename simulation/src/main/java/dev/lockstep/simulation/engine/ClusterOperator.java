@@ -87,7 +87,7 @@ final class ClusterOperator {
 
     /**
      * Waits until no rescaling, drain or quarantine is left, and every group is as large as the workers allow. There
-     * must be no more faults or DDL.
+     * must be no more faults.
      */
     void waitUntilSettled(CoordinatorConfiguration configuration) {
         waitForWorkers(

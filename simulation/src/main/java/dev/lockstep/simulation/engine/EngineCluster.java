@@ -2,6 +2,8 @@ package dev.lockstep.simulation.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerClient;
@@ -13,6 +15,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.DataflowOptions;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.WorkerNode;
 import dev.lockstep.worker.client.WorkerClient;
@@ -24,14 +27,20 @@ import java.util.stream.LongStream;
 
 /** A simulated cluster of all roles: the real sequencers, log nodes, workers and gateway cores. */
 public final class EngineCluster {
+    /** A password would get a random salt, which changes the size of the compressed catalog. */
+    private static final String PASSWORD_VERIFIER =
+            "SCRAM-SHA-256$4096:c2ltdWxhdGlvbjEy$+bTOFB58OhmKpkx+7gypRv4C8vgIV6g64UsGE62RED0=:7Wn1pvaVnJDUQRe2PT2hOSReMSkvu2OmYRejmLRZCRA=";
+
     private final Simulation simulation;
     private final EngineShape shape;
+    private final int backfillRowsPerStep;
     private final SimulatedCluster cluster;
     private final Map<Address, Gateway> gateways = new HashMap<>();
 
     public EngineCluster(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
         this.simulation = simulation;
         this.shape = shape;
+        this.backfillRowsPerStep = 16 << simulation.getRandom().nextInt(10);
         this.cluster = new SimulatedCluster(
                 simulation,
                 shape.settings(),
@@ -60,10 +69,16 @@ public final class EngineCluster {
     private void startWorker(NodeProcess process) {
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
-                .withBufferBytes(shape.bufferBytes(), shape.bufferBytes());
+                .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
+                .withDataflow(new DataflowOptions(chooseLimits(), backfillRowsPerStep, SemanticsVersion.CURRENT));
         WorkerNode worker =
                 new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
         process.machine().addTerminationListener(worker::freeState);
+    }
+
+    /** Returns other limits at each start of a worker. Only {@link BankRelation#PAIRS} can exceed them. */
+    private ResourceLimits chooseLimits() {
+        return new ResourceLimits(Long.MAX_VALUE, 32L << simulation.getRandom().nextInt(5), Long.MAX_VALUE);
     }
 
     private void startGateway(NodeProcess process) {
@@ -72,7 +87,10 @@ public final class EngineCluster {
         gateways.put(
                 messenger.getLocalAddress(),
                 new Gateway(
-                        messenger.getEnvironment(), sequencers, new WorkerClient(messenger, sequencers), "password"));
+                        messenger.getEnvironment(),
+                        sequencers,
+                        new WorkerClient(messenger, sequencers),
+                        PASSWORD_VERIFIER));
     }
 
     private Gateway getGateway(SimulatedNode node) {

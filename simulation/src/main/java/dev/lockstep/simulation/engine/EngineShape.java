@@ -32,7 +32,7 @@ public record EngineShape(
 
     /** Returns a cluster of up to 3 groups, or rarely a multi-hop one, because that costs several times as much. */
     public static EngineShape createRandom(RandomGenerator random) {
-        return random.nextInt(50) == 0
+        return random.nextInt(30) == 0
                 ? createMultiHop(random)
                 : createRandom(random, random.nextInt(1, 4), random.nextInt(8) == 0 ? 1 : 2);
     }
@@ -58,7 +58,7 @@ public record EngineShape(
                 new SimulatedCluster.Settings(
                         random.nextInt(4) == 0 ? 5 : 3,
                         random.nextInt(3, 5),
-                        Duration.ofMillis(random.nextInt(30, 150)),
+                        Duration.ofMillis(random.nextInt(20, 100)),
                         retention,
                         random.nextInt(50, 300)),
                 new CoordinatorConfiguration(

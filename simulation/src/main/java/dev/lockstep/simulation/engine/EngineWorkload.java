@@ -53,6 +53,7 @@ public final class EngineWorkload implements Workload {
                 createSubscriber(300));
         clients.forEach(BankClient::start);
         this.schemaChanger = new SchemaChanger(simulation, engine::pickGateway);
+        schemaChanger.setHasLimitedView(shape.resizing() != EngineShape.Resizing.NONE);
         schemaChanger.start();
     }
 
@@ -78,11 +79,8 @@ public final class EngineWorkload implements Workload {
         switch (shape.resizing()) {
             case NONE -> {}
             case AT_RANDOM_MOMENTS -> operator.scheduleOperations();
-            case SWITCHING_LAYOUTS_AT_FIRST_FAULTS -> {
-                schemaChanger.setSuspended(true);
+            case SWITCHING_LAYOUTS_AT_FIRST_FAULTS ->
                 operator.approachLayoutSwitch(shape.coordinator().replicaCount());
-                schemaChanger.setSuspended(false);
-            }
         }
     }
 
@@ -97,7 +95,8 @@ public final class EngineWorkload implements Workload {
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
-        schemaChanger.setSuspended(true);
+        // A worker whose limits are too low for a view that its peer computes can never serve.
+        schemaChanger.setHasLimitedView(false);
         operator.waitUntilSettled(shape.coordinator());
         operator.waitUntilLogNodesDrained();
     }

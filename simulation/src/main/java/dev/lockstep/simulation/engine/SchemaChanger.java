@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
@@ -18,29 +19,32 @@ import java.util.stream.Stream;
 public final class SchemaChanger {
     private final Simulation simulation;
     private final Supplier<Gateway> gateways;
-    private boolean isSuspended;
+    private boolean hasLimitedView;
 
     SchemaChanger(Simulation simulation, Supplier<Gateway> gateways) {
         this.simulation = simulation;
         this.gateways = gateways;
     }
 
-    void setSuspended(boolean suspended) {
-        isSuspended = suspended;
+    /** Sets whether {@link BankRelation#PAIRS} should exist. It is rebuilt whenever it has been suspended. */
+    void setHasLimitedView(boolean hasView) {
+        hasLimitedView = hasView;
     }
 
     void start() {
         Gateway gateway = gateways.get();
         Catalog catalog = gateway.getCachedCatalog();
         boolean hasSchema = catalog.findRelation(BankRelation.TOTAL.getSqlName()) != null;
-        if (catalog.getVersion() > 0 && !isSuspended) {
+        if (catalog.getVersion() > 0) {
             runStatements(
                     simulation,
                     gateway,
                     catalog,
                     hasSchema
-                            ? List.of(toggleView(catalog))
+                            ? Stream.concat(Stream.of(toggleView(catalog)), maintainLimitedView(gateway, catalog))
+                                    .toList()
                             : Stream.of(BankRelation.values())
+                                    .filter(relation -> relation != BankRelation.PAIRS || hasLimitedView)
                                     .map(BankRelation::getDefinition)
                                     .toList());
         }
@@ -55,6 +59,20 @@ public final class SchemaChanger {
                 simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));
             }
         });
+    }
+
+    private Stream<String> maintainLimitedView(Gateway gateway, Catalog catalog) {
+        String name = BankRelation.PAIRS.getSqlName();
+        CatalogRelation view = catalog.findRelation(name);
+        if (view == null) {
+            return Stream.empty();
+        }
+        if (!hasLimitedView) {
+            return Stream.of("DROP MATERIALIZED VIEW " + name);
+        }
+        return gateway.getFailedViews().containsKey(view.id())
+                ? Stream.of("REFRESH MATERIALIZED VIEW " + name)
+                : Stream.empty();
     }
 
     private static String toggleView(Catalog catalog) {

@@ -58,11 +58,6 @@ public final class FaultInjector {
         return List.copyOf(history);
     }
 
-    /** Returns whether a log node lost stored data in the last episode. */
-    public boolean hasLostLogData() {
-        return dataLosses.containsKey(NodeRole.LOG);
-    }
-
     /** Runs the simulation for {@code duration} under faults, and then ends all of them. */
     public void runEpisode(Duration duration) {
         dataLosses.clear();

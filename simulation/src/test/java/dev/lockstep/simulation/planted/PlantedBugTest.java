@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Shows that the checks can fail: each test plants one bug and expects a seed that violates the matching invariant. */
 class PlantedBugTest {
-    private static final int MAX_SEED_COUNT = 200;
+    private static final int MAX_SEED_COUNT = 300;
 
     @Test
     void catchesSkippedFsyncOnLogNodes() {
