@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.gateway.read.SharedLookups;
 import com.google.common.base.Suppliers;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
@@ -67,6 +68,7 @@ public final class Gateway implements Backend {
     private final SnapshotChooser snapshots;
     private final IngestService ingest;
     private final WriteOutcomes writeOutcomes;
+private final SharedLookups sharedLookups = new SharedLookups();
     private final FeedHub feeds;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
@@ -132,7 +134,6 @@ public final class Gateway implements Backend {
     }
 
     /** Returns the newest timestamp that every worker group has completed, or 0. */
-    @Override
     public long getPublishedTimestamp() {
         return timeline.getPublishedTimestamp();
     }
@@ -197,7 +198,7 @@ public final class Gateway implements Backend {
 
     @Override
     public RowScan openScan(Snapshot snapshot, ReadRequest request) {
-        return new ClusterScan(environment, scanRouter, viewStates, snapshot, request);
+        return sharedLookups.openScan(request, new ClusterScan(environment, scanRouter, viewStates, snapshot, request));
     }
 
     /** Opens a scan of a table that works while its source keeps it unavailable. */
@@ -213,6 +214,9 @@ public final class Gateway implements Backend {
     }
 
     @Override
+public long getKnownTimestamp() { return Math.max(getPublishedTimestamp(), ingest.getAcknowledgedTimestamp()); }
+
+@Override
     public long getWriteHeadroomBytes() {
         return ingest.getAdmission().getComputedBytesLimit();
     }

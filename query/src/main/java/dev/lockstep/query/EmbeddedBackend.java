@@ -167,7 +167,7 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     }
 
     @Override
-    public long getPublishedTimestamp() {
+    public long getKnownTimestamp() {
         return getTimestamp();
     }
 

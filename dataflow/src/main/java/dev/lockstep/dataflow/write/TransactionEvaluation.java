@@ -77,8 +77,8 @@ public final class TransactionEvaluation {
         return isDiscarded;
     }
 
-    /** Returns whether every change has found its row and nothing else is to report, which needs no vote. */
-    boolean isEmpty() {
+    /** Returns whether every change has found its row and nothing else is to report. */
+    public boolean isEmpty() {
         return failure == null
                 && growthBytes == 0
                 && offsets.offsetsByStatement().isEmpty();

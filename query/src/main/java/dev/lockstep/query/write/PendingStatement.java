@@ -1,5 +1,6 @@
 package dev.lockstep.query.write;
 
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.RowCountOffsets;
 import dev.lockstep.core.TableDefinition;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,8 @@ public final class PendingStatement {
     /** The number of rows or keys that the statement names. */
     long namedRowCount;
 
-    /** Whether the outcome depends on the table's rows. */
-    boolean isConditional;
-
-    /** Whether the row count depends on the table's rows. */
-    boolean readsRows;
+    /** The kind of the statement's changes, or null if it has none. */
+@Nullable ChangeKind kind;
 
     private final String command;
     private @Nullable Long rowCount;
@@ -38,7 +36,10 @@ public final class PendingStatement {
         return rowCount == null ? null : command + " " + rowCount;
     }
 
-    void resolveRowCount(RowCountOffsets offsets) {
+    /** Returns whether the outcome depends on the table's rows. */
+boolean isConditional() { return kind != null && (kind.readsRows() || (kind.isInsert() && table.hasPrimaryKey())); }
+
+void resolveRowCount(RowCountOffsets offsets) {
         rowCount = namedRowCount + offsets.getOffset(index);
     }
 }

@@ -40,7 +40,8 @@ final class StatementOutcomes implements AutoCloseable {
     /** The reported inserts that were too large to be checked for duplicate keys before the commit. */
     private final BitSet uncheckedStatements = new BitSet();
 
-    private @Nullable Snapshot strictSnapshot;
+    private boolean isStrict;
+private long strictTimestamp;
     private int reportedCount;
     private boolean isCheckedForCommit;
     private boolean isResolvable = true;
@@ -59,9 +60,8 @@ final class StatementOutcomes implements AutoCloseable {
     /** Notes the kind of a statement's first change. */
     void registerChange(PendingStatement statement, ChangeKind kind) {
         predictor.registerChange(statement.table, kind);
-        statement.readsRows = kind.readsRows();
-        statement.isConditional = kind.readsRows() || (kind.isInsert() && statement.table.hasPrimaryKey());
-        if (statement.isConditional) {
+        statement.kind = kind;
+if (statement.isConditional()) {
             conditionalTables.add(statement.table);
         }
     }
@@ -106,24 +106,33 @@ final class StatementOutcomes implements AutoCloseable {
             return;
         }
         isResolvable = false;
-        Map<Integer, Boolean> isEvaluatedByTable = new HashMap<>();
-        for (PendingStatement statement : openStatements) {
-            if (statement.isConditional
-                    && !isEvaluatedByTable.computeIfAbsent(
-                            statement.table.id(),
-                            _ -> predictor.tryEvaluateTable(
-                                    statement.table, this::chooseSnapshot, openChanges.get(), openPool))) {
-                if (statement.readsRows) {
-                    throw OutcomePredictor.createLimitError(statement.table);
-                }
-                uncheckedStatements.set(statement.index);
-            }
-        }
-        reportOutcomes(
-                predictor.getEvaluation().getOffsets(),
-                predictor.getEvaluation().findFailure(0));
-        isResolvable = true;
-    }
+        if (isStrict || !tryPredictPlainUpdates()) {
+ if (!isStrict) { isStrict = true; predictor.restartEvaluation(); }
+ evaluateOpenStatements();
+}
+reportOutcomes(predictor.getEvaluation().getOffsets(), predictor.getEvaluation().findFailure(0));
+isResolvable = true;
+}
+
+/**
+ * Returns true if the open statements only set or increment rows by key, and all succeed at this gateway's known timestamp.
+ * That saves the usual transaction a quorum read; any other outcome is reported only from a strict snapshot.
+ */
+private boolean tryPredictPlainUpdates() {
+ if (openStatements.stream().anyMatch(statement -> statement.isConditional() && statement.kind != ChangeKind.UPDATE)) { return false; }
+ evaluateOpenStatements();
+ return predictor.getEvaluation().isEmpty();
+}
+
+private void evaluateOpenStatements() {
+ Map<Integer, Boolean> isEvaluatedByTable = new HashMap<>();
+ for (PendingStatement statement : openStatements) {
+  if (statement.isConditional() && !isEvaluatedByTable.computeIfAbsent(statement.table.id(), _ -> predictor.tryEvaluateTable(statement.table, this::chooseSnapshot, openChanges.get(), openPool))) {
+   if (statement.kind != ChangeKind.INSERT) { throw OutcomePredictor.createLimitError(statement.table); }
+   uncheckedStatements.set(statement.index);
+  }
+ }
+}
 
     /** Evaluates all statements again at {@code snapshot}, and throws unless each has its reported outcome. */
     void checkOutcomes(Snapshot snapshot) {
@@ -142,6 +151,7 @@ final class StatementOutcomes implements AutoCloseable {
     CommitConditions beginCommit() {
         isResolvable = false;
         if (!isCheckedForCommit) {
+isStrict = true;
             evaluateAgain(predictor.listTablesWithUnboundedCost(), this::chooseSnapshot);
         }
         return new CommitConditions(
@@ -186,12 +196,9 @@ final class StatementOutcomes implements AutoCloseable {
         openStatements.clear();
     }
 
-    /** Returns the newest published state that includes every commit before the transaction's first prediction. */
-    private Snapshot chooseSnapshot() {
-        if (strictSnapshot == null) {
-            strictSnapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
-        }
-        return new Snapshot(
-                Math.max(strictSnapshot.timestamp(), backend.getPublishedTimestamp()), backend.getCachedCatalog());
+    /** Returns the newest known state, which if {@link #isStrict} includes every commit before the transaction. */
+private Snapshot chooseSnapshot() {
+if (isStrict && strictTimestamp == 0) { strictTimestamp = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT)).timestamp(); }
+return new Snapshot(Math.max(strictTimestamp, backend.getKnownTimestamp()), backend.getCachedCatalog());
     }
 }
