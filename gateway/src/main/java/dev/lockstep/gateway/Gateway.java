@@ -1,6 +1,5 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.gateway.read.SharedLookups;
 import com.google.common.base.Suppliers;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
@@ -15,6 +14,7 @@ import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.Publisher;
 import dev.lockstep.gateway.read.ScanRouter;
+import dev.lockstep.gateway.read.SharedLookups;
 import dev.lockstep.gateway.read.SnapshotChooser;
 import dev.lockstep.gateway.read.Timeline;
 import dev.lockstep.gateway.read.ViewStates;
@@ -68,7 +68,7 @@ public final class Gateway implements Backend {
     private final SnapshotChooser snapshots;
     private final IngestService ingest;
     private final WriteOutcomes writeOutcomes;
-private final SharedLookups sharedLookups = new SharedLookups();
+    private final SharedLookups sharedLookups = new SharedLookups();
     private final FeedHub feeds;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
@@ -214,9 +214,11 @@ private final SharedLookups sharedLookups = new SharedLookups();
     }
 
     @Override
-public long getKnownTimestamp() { return Math.max(getPublishedTimestamp(), ingest.getAcknowledgedTimestamp()); }
+    public long getKnownTimestamp() {
+        return Math.max(getPublishedTimestamp(), ingest.getAcknowledgedTimestamp());
+    }
 
-@Override
+    @Override
     public long getWriteHeadroomBytes() {
         return ingest.getAdmission().getComputedBytesLimit();
     }

@@ -41,7 +41,8 @@ class MalformedInputTest {
 
     @AfterEach
     void checkStillServing() {
-        cluster.administrator.execute("INSERT INTO %s VALUES (1, 1)".formatted(table));
+        cluster.administrator.execute(
+                "INSERT INTO %s VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET balance = 1".formatted(table));
         assertThat(http.post("/v1/query", "{'queries':['SELECT id FROM %s']}".formatted(table))
                         .status())
                 .isEqualTo(200);

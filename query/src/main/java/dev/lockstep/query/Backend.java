@@ -53,7 +53,7 @@ public interface Backend {
     }
 
     /** Returns the newest timestamp that this process has published or acknowledged. Another may know a newer one. */
-long getKnownTimestamp();
+    long getKnownTimestamp();
 
     /** Returns the memory that the values which one timestamp's statements compute may take, over all shards. */
     default long getWriteHeadroomBytes() {

@@ -47,7 +47,7 @@ public final class IngestService {
     private final Counter byteCounter;
     private final Timer submissionTimer;
     private volatile long acknowledgedTimestamp;
-private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
+    private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
 
     public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
@@ -137,9 +137,11 @@ private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     }
 
     /** Returns the newest timestamp at which this gateway has saved a transaction, or 0. Thread-safe. */
-public long getAcknowledgedTimestamp() { return acknowledgedTimestamp; }
+    public long getAcknowledgedTimestamp() {
+        return acknowledgedTimestamp;
+    }
 
-long createStreamId() {
+    long createStreamId() {
         return lastStreamId.incrementAndGet();
     }
 
@@ -185,7 +187,7 @@ long createStreamId() {
         submissionTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
         for (int index = 0; index < batch.size(); index++) {
             if (outcomes.get(index) instanceof EntryOutcome.Accepted accepted) {
-acknowledgedTimestamp = Math.max(getAcknowledgedTimestamp(), accepted.timestamp());
+                acknowledgedTimestamp = Math.max(getAcknowledgedTimestamp(), accepted.timestamp());
                 transactionCounter.increment(batch.get(index).entry().getAppliedCount());
                 byteCounter.increment((double) batch.get(index).entry().getSizeBytes());
             }

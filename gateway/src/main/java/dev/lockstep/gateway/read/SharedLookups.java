@@ -1,16 +1,17 @@
 package dev.lockstep.gateway.read;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.lockstep.dataflow.read.ReadPage;
+import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.query.RowScan;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.lockstep.dataflow.read.ReadPage;
-import dev.lockstep.dataflow.read.ReadRequest;
-import dev.lockstep.query.RowScan;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /** Lets the sessions that write one hot row share one lookup of it for each timestamp. Thread-safe. */
 public final class SharedLookups {
     private static final int MAX_KEY_BYTES = 128;
@@ -40,12 +41,16 @@ public final class SharedLookups {
         CompletableFuture<Optional<RowScan.Result>> shared = new CompletableFuture<>();
         CompletableFuture<Optional<RowScan.Result>> earlier = results.putIfAbsent(key, shared);
         if (earlier != null) {
-            return earlier.thenCompose(result -> result.map(CompletableFuture::completedFuture).orElseGet(ownScan::fetchPages));
+            return earlier.thenCompose(
+                    result -> result.map(CompletableFuture::completedFuture).orElseGet(ownScan::fetchPages));
         }
-        return ownScan.fetchPages().whenComplete((result, _) -> shared.complete(Optional.ofNullable(result).filter(SharedLookups::isSmall)));
+        return ownScan.fetchPages()
+                .whenComplete((result, _) ->
+                        shared.complete(Optional.ofNullable(result).filter(SharedLookups::isSmall)));
     }
 
     private static boolean isSmall(RowScan.Result result) {
-        return result.isLast() && result.pages().stream().mapToLong(ReadPage::getSizeBytes).sum() <= MAX_RESULT_BYTES;
+        return result.isLast()
+                && result.pages().stream().mapToLong(ReadPage::getSizeBytes).sum() <= MAX_RESULT_BYTES;
     }
 }

@@ -14,7 +14,8 @@ public final class PendingStatement {
     long namedRowCount;
 
     /** The kind of the statement's changes, or null if it has none. */
-@Nullable ChangeKind kind;
+    @Nullable
+    ChangeKind kind;
 
     private final String command;
     private @Nullable Long rowCount;
@@ -37,9 +38,11 @@ public final class PendingStatement {
     }
 
     /** Returns whether the outcome depends on the table's rows. */
-boolean isConditional() { return kind != null && (kind.readsRows() || (kind.isInsert() && table.hasPrimaryKey())); }
+    boolean isConditional() {
+        return kind != null && (kind.readsRows() || (kind.isInsert() && table.hasPrimaryKey()));
+    }
 
-void resolveRowCount(RowCountOffsets offsets) {
+    void resolveRowCount(RowCountOffsets offsets) {
         rowCount = namedRowCount + offsets.getOffset(index);
     }
 }

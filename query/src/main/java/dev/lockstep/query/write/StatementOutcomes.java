@@ -41,7 +41,7 @@ final class StatementOutcomes implements AutoCloseable {
     private final BitSet uncheckedStatements = new BitSet();
 
     private boolean isStrict;
-private long strictTimestamp;
+    private long strictTimestamp;
     private int reportedCount;
     private boolean isCheckedForCommit;
     private boolean isResolvable = true;
@@ -61,7 +61,7 @@ private long strictTimestamp;
     void registerChange(PendingStatement statement, ChangeKind kind) {
         predictor.registerChange(statement.table, kind);
         statement.kind = kind;
-if (statement.isConditional()) {
+        if (statement.isConditional()) {
             conditionalTables.add(statement.table);
         }
     }
@@ -107,32 +107,46 @@ if (statement.isConditional()) {
         }
         isResolvable = false;
         if (isStrict || !tryPredictPlainUpdates()) {
- if (!isStrict) { isStrict = true; predictor.restartEvaluation(); }
- evaluateOpenStatements();
-}
-reportOutcomes(predictor.getEvaluation().getOffsets(), predictor.getEvaluation().findFailure(0));
-isResolvable = true;
-}
+            if (!isStrict) {
+                isStrict = true;
+                predictor.restartEvaluation();
+            }
+            evaluateOpenStatements();
+        }
+        reportOutcomes(
+                predictor.getEvaluation().getOffsets(),
+                predictor.getEvaluation().findFailure(0));
+        isResolvable = true;
+    }
 
-/**
- * Returns true if the open statements only set or increment rows by key, and all succeed at this gateway's known timestamp.
- * That saves the usual transaction a quorum read; any other outcome is reported only from a strict snapshot.
- */
-private boolean tryPredictPlainUpdates() {
- if (openStatements.stream().anyMatch(statement -> statement.isConditional() && statement.kind != ChangeKind.UPDATE)) { return false; }
- evaluateOpenStatements();
- return predictor.getEvaluation().isEmpty();
-}
+    /**
+     * Returns true if the open statements only set or increment rows by key, and all succeed at this gateway's known timestamp.
+     * That saves the usual transaction a quorum read; any other outcome is reported only from a strict snapshot.
+     */
+    private boolean tryPredictPlainUpdates() {
+        if (openStatements.stream()
+                .anyMatch(statement -> statement.isConditional() && statement.kind != ChangeKind.UPDATE)) {
+            return false;
+        }
+        evaluateOpenStatements();
+        return predictor.getEvaluation().isEmpty();
+    }
 
-private void evaluateOpenStatements() {
- Map<Integer, Boolean> isEvaluatedByTable = new HashMap<>();
- for (PendingStatement statement : openStatements) {
-  if (statement.isConditional() && !isEvaluatedByTable.computeIfAbsent(statement.table.id(), _ -> predictor.tryEvaluateTable(statement.table, this::chooseSnapshot, openChanges.get(), openPool))) {
-   if (statement.kind != ChangeKind.INSERT) { throw OutcomePredictor.createLimitError(statement.table); }
-   uncheckedStatements.set(statement.index);
-  }
- }
-}
+    private void evaluateOpenStatements() {
+        Map<Integer, Boolean> isEvaluatedByTable = new HashMap<>();
+        for (PendingStatement statement : openStatements) {
+            if (statement.isConditional()
+                    && !isEvaluatedByTable.computeIfAbsent(
+                            statement.table.id(),
+                            _ -> predictor.tryEvaluateTable(
+                                    statement.table, this::chooseSnapshot, openChanges.get(), openPool))) {
+                if (statement.kind != ChangeKind.INSERT) {
+                    throw OutcomePredictor.createLimitError(statement.table);
+                }
+                uncheckedStatements.set(statement.index);
+            }
+        }
+    }
 
     /** Evaluates all statements again at {@code snapshot}, and throws unless each has its reported outcome. */
     void checkOutcomes(Snapshot snapshot) {
@@ -151,7 +165,7 @@ private void evaluateOpenStatements() {
     CommitConditions beginCommit() {
         isResolvable = false;
         if (!isCheckedForCommit) {
-isStrict = true;
+            isStrict = true;
             evaluateAgain(predictor.listTablesWithUnboundedCost(), this::chooseSnapshot);
         }
         return new CommitConditions(
@@ -197,8 +211,11 @@ isStrict = true;
     }
 
     /** Returns the newest known state, which if {@link #isStrict} includes every commit before the transaction. */
-private Snapshot chooseSnapshot() {
-if (isStrict && strictTimestamp == 0) { strictTimestamp = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT)).timestamp(); }
-return new Snapshot(Math.max(strictTimestamp, backend.getKnownTimestamp()), backend.getCachedCatalog());
+    private Snapshot chooseSnapshot() {
+        if (isStrict && strictTimestamp == 0) {
+            strictTimestamp =
+                    waiter.await(backend.acquireSnapshot(ReadOptions.STRICT)).timestamp();
+        }
+        return new Snapshot(Math.max(strictTimestamp, backend.getKnownTimestamp()), backend.getCachedCatalog());
     }
 }
