@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteAdmission {
     /** The limit on the values that one SQL transaction computes, which all views wait for. */
-    private static final long MAX_COMPUTED_BYTES = 4L << 30;
+    private static final long MAX_COMPUTED_BYTES = IngestStream.MAX_TRANSACTION_BYTES;
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
