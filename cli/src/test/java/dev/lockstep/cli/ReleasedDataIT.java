@@ -209,7 +209,7 @@ final class ReleasedDataIT {
 
     private static JsonNode readEvent(Iterator<String> lines) throws IOException {
         StringBuilder data = new StringBuilder();
-        for (String line; !(line = lines.next()).isEmpty() || data.isEmpty(); ) {
+        for (String line = lines.next(); !line.isEmpty() || data.isEmpty(); line = lines.next()) {
             data.append(line.startsWith("data:") ? line.substring("data:".length()) : "");
         }
         return new ObjectMapper().readTree(data.toString());

@@ -36,7 +36,7 @@ public final class TransactionBuffer {
     /** Returns the reader whose transactions go into this buffer. */
     JsonTransactionReader getJsonReader(Function<String, TargetTable> tables) {
         if (jsonReader == null) {
-            jsonReader = new JsonTransactionReader(builder, tables::apply, this::buildIfFull);
+            jsonReader = new JsonTransactionReader(builder, tables, this::buildIfFull);
         }
         return jsonReader;
     }
