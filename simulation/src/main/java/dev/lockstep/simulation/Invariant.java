@@ -30,6 +30,8 @@ public enum Invariant {
     MEDIAN_CLOCK,
     /** Each catalog version has one value, and exactly one compare-and-set reports having written it. */
     CATALOG_AGREEMENT,
+    /** The DDL and the writes of one transaction take effect at one timestamp, or not at all. */
+    ATOMIC_DDL,
     /** A result at timestamp t equals a from-scratch evaluation of the transactions at or before t. */
     FROM_SCRATCH_EQUALITY,
     /** A feed delivers each timestamp exactly once and in order, also across reconnects. */

@@ -6,6 +6,8 @@ import dev.lockstep.gateway.Gateway;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,16 @@ abstract class BankClient {
     /** Runs a gateway's callback outside that gateway, where none of its futures can absorb a failed check. */
     final void deliver(Runnable callback) {
         simulation.schedule(Duration.ZERO, callback);
+    }
+
+    final <T> void handleOutcome(CompletableFuture<T> future, Consumer<Throwable> onFailure, Consumer<T> onSuccess) {
+        future.whenComplete((value, failure) -> deliver(() -> {
+            if (failure == null) {
+                onSuccess.accept(value);
+            } else {
+                onFailure.accept(failure);
+            }
+        }));
     }
 
     /** Fails the run unless a retry can fix {@code failure} or its code is one of {@code expectedCodes}. */

@@ -172,8 +172,13 @@ final class BankOracle {
                 sqlOutcomes.put(entry.producer(), transaction.applyTo(state));
             }
         }
-        int index = 0;
-        for (InputEntry entry : record.entries()) {
+        // The writes of a transaction with DDL come first, and TableRecreator checks them.
+        int index = record.catalog() != null
+                        && !record.entries().isEmpty()
+                        && record.entries().getFirst().producer() == null
+                ? 1
+                : 0;
+        for (InputEntry entry : record.entries().subList(index, record.entries().size())) {
             for (long sequence = entry.getFirstAppliedSequence(); sequence <= entry.getLastSequence(); sequence++) {
                 applyTransaction(
                         state,

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -116,16 +115,6 @@ final class BankReader extends BankClient {
                 }
             }
         });
-    }
-
-    private <T> void handleOutcome(CompletableFuture<T> future, Consumer<Throwable> onFailure, Consumer<T> onSuccess) {
-        future.whenComplete((value, failure) -> deliver(() -> {
-            if (failure == null) {
-                onSuccess.accept(value);
-            } else {
-                onFailure.accept(failure);
-            }
-        }));
     }
 
     private final class Scan {

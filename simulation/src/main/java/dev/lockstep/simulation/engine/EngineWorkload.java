@@ -46,6 +46,7 @@ public final class EngineWorkload implements Workload {
                 new BankProducer(simulation, oracle, engine::pickGateway, "first"),
                 new BankProducer(simulation, oracle, engine::pickGateway, "second"),
                 new BankSqlWriter(simulation, oracle, engine::pickGateway),
+                new TableRecreator(simulation, oracle, engine::pickGateway),
                 reader,
                 createSubscriber(0),
                 createSubscriber(0),

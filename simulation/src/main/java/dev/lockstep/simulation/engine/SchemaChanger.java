@@ -1,7 +1,5 @@
 package dev.lockstep.simulation.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -12,6 +10,7 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -82,12 +81,12 @@ public final class SchemaChanger {
                 : "DROP MATERIALIZED VIEW " + name;
     }
 
-    private static Catalog applyStatements(Catalog base, List<String> statements) {
+    static Catalog applyStatements(Catalog base, List<String> statements) {
         Catalog catalog = base;
         for (String sql : statements) {
             Statement statement = Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of())
                     .statement();
-            catalog = requireNonNull(((Statement.ChangeCatalog) statement).catalog());
+            catalog = Objects.requireNonNullElse(((Statement.ChangeCatalog) statement).catalog(), catalog);
         }
         return Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
     }
