@@ -27,7 +27,10 @@ final class Agreement {
                     ".* => error (22025 LIKE pattern must not end|2201B .* too complex).*",
                     // Refusals, and ranges in which PostgreSQL wraps around.
                     ".*(NaN|[Ii]nfinity)'.* => error 0A000 numeric value .*",
-                    "SELECT \"to_char\".*::(smallint|integer|bigint|numeric|real|double).* => error 0A000 .*",
+                    "SELECT \"to_char\".*::(smallint|integer|bigint|numeric|real|double|interval).* => error 0A000 .*",
+                    "SELECT \"to_char\".*(TM|TZ).* => error 0A000 .*",
+                    ".*substring.*\\\\[1-9].* => error 0A000 .*",
+                    ".* - .* => interval -?\\d{9} days .* => error 22008 .*",
                     "SELECT \"timezone\".* => error 0A000 .*",
                     "SELECT \"width_bucket\".* => integer -2147483648 => error 22003 .*",
                     ".* IN .* => error 42804 IN types text .*",
