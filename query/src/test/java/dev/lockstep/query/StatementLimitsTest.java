@@ -13,6 +13,8 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.query.budget.CpuQuota;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.budget.QueryResources;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.QueuedParts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -174,6 +176,21 @@ class StatementLimitsTest {
                 "user request",
                 () -> session.execute(script.statements().getFirst(), List.of()));
         assertThat(runScript(session, "SELECT 1")).containsExactly(1L);
+    }
+
+    @Test
+    void countsTheSharedBytesOfQueuedEventsOnce() {
+        QueuedParts queued = new QueuedParts(resources.heap());
+        FeedEvent.Part shared = new FeedEvent.Part(0, 1, new byte[20 << 20]);
+        FeedEvent first = new FeedEvent(1, true, true, true, List.of(shared), List.of());
+        FeedEvent second = new FeedEvent(
+                1, true, true, true, List.of(shared, new FeedEvent.Part(1, 1, new byte[15 << 20])), List.of());
+
+        assertThat(queued.tryRetainEvent(first, "desk")).isNull();
+        assertThat(queued.tryRetainEvent(first, "desk")).isNull();
+        assertThat(queued.tryRetainEvent(second, "desk").getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        queued.releaseEvent(first, "desk");
+        queued.releaseEvent(first, "desk");
     }
 
     @Test

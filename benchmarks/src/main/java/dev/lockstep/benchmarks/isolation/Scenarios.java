@@ -68,6 +68,15 @@ public final class Scenarios {
                         "SUBSCRIBE iso_balances WITH (filter.iso_balances = 'md5(repeat(balance::text, 1000000 + %d)) > ''f''')"
                                 ::formatted),
                 Scenario.of(
+                                "stalled_snapshots",
+                                16,
+                                "DECLARE c%1$d CURSOR WITH HOLD FOR SUBSCRIBE iso_view WITH (filter.iso_view = 'id > -%1$d')"
+                                        ::formatted,
+                                NOTES)
+                        .withSetup(CREATE_VIEW + "SELECT id, repeat(note, 20) AS note FROM iso_notes")
+                        .withTiming(Duration.ZERO, 2)
+                        .withCleanup(DROP_VIEW),
+                Scenario.of(
                         "many_filters",
                         1000,
                         "SUBSCRIBE iso_balances WITH (filter.iso_balances = 'balance * balance > %d000000')"

@@ -28,7 +28,7 @@ final class PageBuilder implements AutoCloseable {
     /** Bounds the time that one page keeps the shard from its next step to about a millisecond. */
     private static final int MAX_EXAMINED_ROW_COUNT = 8192;
 
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final int MAX_PAGE_BYTES = ReadPage.TARGET_BYTES;
 
     /** A reader reserves memory for later pages from the size of the first. */
     private static final int MAX_FIRST_PAGE_BYTES = MAX_PAGE_BYTES / ReadPage.GROWTH_AFTER_FIRST_PAGE;

@@ -29,6 +29,9 @@ public record ReadPage(
         @Nullable String errorCell) {
     public static final long END = -1;
 
+    /** The size at which a page after the first is full. */
+    public static final int TARGET_BYTES = 1 << 20;
+
     /** Later pages of a scan may be this many times as large as its first. */
     public static final int GROWTH_AFTER_FIRST_PAGE = 8;
 

@@ -8,6 +8,7 @@ import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
+import dev.lockstep.query.feed.QueuedParts;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -38,7 +39,10 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private static final int WRITE_BYTES = 64 << 10;
     private static final ThreadLocal<ByteWriter> WRITERS = ThreadLocal.withInitial(ByteWriter::new);
 
-    private record Item(Consumer<ByteWriter> encoder, long sizeBytes) {}
+    private record Item(
+            Consumer<ByteWriter> encoder,
+            long sizeBytes,
+            @Nullable FeedEvent event) {}
 
     protected final Channel channel;
 
@@ -50,6 +54,8 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private final Runnable drainTask = this::drainQueue;
     private FeedService.@Nullable Feed feed;
     private boolean hasEnded;
+    private String userName = "";
+    private volatile boolean isRefused;
 
     protected ChannelFeedSink(Channel channel, AtomicLong sharedQueuedBytes) {
         this.channel = channel;
@@ -58,6 +64,7 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
 
     /** Opens the feed, which lasts until the channel closes. Call it on the channel's event loop. */
     public final void openFeed(FeedService service, FeedRequest request) {
+        userName = request.userName();
         FeedService.Feed opened = service.openFeed(request, this);
         feed = opened;
         channel.pipeline().addLast(this);
@@ -90,14 +97,14 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
 
     @Override
     public final void handleStart() {
-        enqueueItem(new Item(this::encodeStart, 0));
+        enqueueItem(new Item(this::encodeStart, 0, null));
     }
 
     @Override
     public final void handleEvent(FeedEvent event) {
         long sizeBytes = event.getSizeBytes();
         if (sizeBytes <= WRITE_BYTES || event.parts().size() == 1) {
-            enqueueItem(new Item(writer -> encodeEvent(event, writer), sizeBytes + EVENT_OVERHEAD_BYTES));
+            enqueueEvent(event, sizeBytes + EVENT_OVERHEAD_BYTES);
             return;
         }
         for (FeedEvent.Part part : event.parts()) {
@@ -116,7 +123,8 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
                 _ -> {
                     throw failure;
                 },
-                0));
+                0,
+                null));
     }
 
     @Override
@@ -132,6 +140,19 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
         return sizeBytes < GUARANTEED_QUEUED_BYTES
                 || (sizeBytes < MAX_QUEUED_BYTES && sharedQueuedBytes.get() < SHARED_BUDGET_BYTES)
                 || (sizeBytes < BURST_QUEUED_BYTES && sharedQueuedBytes.get() < SHARED_BUDGET_BYTES / 2);
+    }
+
+    private void enqueueEvent(FeedEvent event, long sizeBytes) {
+        if (isRefused) {
+            return;
+        }
+        LockstepException refusal = QueuedParts.PROCESS.tryRetainEvent(event, userName);
+        if (refusal == null) {
+            enqueueItem(new Item(writer -> encodeEvent(event, writer), sizeBytes, event));
+        } else {
+            isRefused = true;
+            handleFailure(refusal);
+        }
     }
 
     private void enqueueItem(Item item) {
@@ -167,6 +188,9 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
         for (Item item; writer.getSize() < WRITE_BYTES && (item = queue.poll()) != null; ) {
             queuedBytes.addAndGet(-item.sizeBytes());
             sharedQueuedBytes.addAndGet(-item.sizeBytes());
+            if (item.event() != null) {
+                QueuedParts.PROCESS.releaseEvent(item.event(), userName);
+            }
             if (!isDiscarding && !hasEnded) {
                 encodeItem(item, writer);
             }

@@ -9,6 +9,7 @@ import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
+import dev.lockstep.query.feed.QueuedParts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,10 @@ final class EventQueue implements FeedSink, AutoCloseable {
     private final Deque<FeedEvent> events = new ArrayDeque<>();
     private FeedService.@Nullable Feed feed;
     private long queuedBytes;
+    private String userName = "";
+    private boolean isClosed;
     private boolean isStarted;
+    private @Nullable FeedEvent takenEvent;
     private @Nullable LockstepException failure;
 
     /** Completes at the next change of state. */
@@ -36,6 +40,7 @@ final class EventQueue implements FeedSink, AutoCloseable {
 
     /** Opens the feed, and waits until it has started or was refused. */
     void openFeed(FeedService service, FeedRequest request, Waiter waiter) {
+        userName = request.userName();
         feed = service.openFeed(request, this);
         try {
             waitUntil(() -> isStarted, waiter);
@@ -53,6 +58,8 @@ final class EventQueue implements FeedSink, AutoCloseable {
         synchronized (this) {
             boolean wasWritable = isWritable();
             event = events.remove();
+            releaseTakenEvent();
+            takenEvent = event;
             queuedBytes -= event.getSizeBytes() + EVENT_OVERHEAD_BYTES;
             resumesFeed = !wasWritable && isWritable();
         }
@@ -73,7 +80,7 @@ final class EventQueue implements FeedSink, AutoCloseable {
 
     @Override
     public synchronized boolean isWritable() {
-        return queuedBytes < MAX_QUEUED_BYTES;
+        return failure == null && queuedBytes < MAX_QUEUED_BYTES;
     }
 
     @Override
@@ -84,6 +91,14 @@ final class EventQueue implements FeedSink, AutoCloseable {
 
     @Override
     public synchronized void handleEvent(FeedEvent event) {
+        if (isClosed || failure != null) {
+            return;
+        }
+        LockstepException refusal = QueuedParts.PROCESS.tryRetainEvent(event, userName);
+        if (refusal != null) {
+            handleFailure(refusal);
+            return;
+        }
         events.add(event);
         queuedBytes += event.getSizeBytes() + EVENT_OVERHEAD_BYTES;
         change.complete(true);
@@ -99,6 +114,22 @@ final class EventQueue implements FeedSink, AutoCloseable {
     public void close() {
         if (feed != null) {
             feed.close();
+        }
+        releaseEvents();
+    }
+
+    private synchronized void releaseEvents() {
+        isClosed = true;
+        events.forEach(event -> QueuedParts.PROCESS.releaseEvent(event, userName));
+        events.clear();
+        releaseTakenEvent();
+    }
+
+    /** The session may block on its socket with the event that it took last, so that counts until it takes another. */
+    private void releaseTakenEvent() {
+        if (takenEvent != null) {
+            QueuedParts.PROCESS.releaseEvent(takenEvent, userName);
+            takenEvent = null;
         }
     }
 

@@ -8,6 +8,7 @@ import dev.lockstep.pgwire.format.RowEncoder;
 import dev.lockstep.pgwire.wire.ClientChannel;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
@@ -24,6 +25,7 @@ public final class Subscription implements RowCursor {
     private final EventQueue events;
     private final ValuePool pool = new ValuePool();
     private final Batch rows;
+    private final QueryMemory.Reservation reservation;
     private @Nullable ColumnCodec codec;
     private boolean isAtTimestampEnd;
 
@@ -35,6 +37,7 @@ public final class Subscription implements RowCursor {
     public Subscription(
             Statement.Subscribe statement, FeedService feeds, SqlSession session, @Nullable RowEncoder encoder) {
         this.session = session;
+        reservation = session.getWaiter().openHeapReservation();
         views = statement.views().stream()
                 .map(item -> new FeedView(
                         item.view().id(), item.view().name(), item.view().columns(), item.filter()))
@@ -81,6 +84,7 @@ public final class Subscription implements RowCursor {
                 Batch decoded = new Batch(rows.getColumnCount());
                 codec.decodeBatch(new ByteReader(part.bytes()), decoded, pool);
                 rows.appendAll(decoded);
+                reservation.resize(rows.getCapacityBytes() + pool.getSizeBytes());
             }
             isAtTimestampEnd = event.isComplete();
             if (isAtTimestampEnd) {
@@ -103,6 +107,7 @@ public final class Subscription implements RowCursor {
     @Override
     public void close() {
         events.close();
+        reservation.close();
     }
 
     private FeedEvent takeEvent() {

@@ -97,10 +97,17 @@ public final class ScanSource implements RowSource {
         return rows;
     }
 
+    private long estimateNextPageBytes(long sizeBytes) {
+        return Math.max(sizeBytes, Math.min(growthFactor * sizeBytes, ReadPage.TARGET_BYTES));
+    }
+
     /** Reserves memory for the pages of {@code result} and for the next ones, before it asks for those. */
     private void acceptResult(RowScan.Result result) {
         pages.addAll(result.pages());
-        pageBytes = pages.stream().mapToLong(ReadPage::getSizeBytes).sum() * (result.isLast() ? 1 : 1 + growthFactor);
+        pageBytes = pages.stream()
+                .mapToLong(ReadPage::getSizeBytes)
+                .map(sizeBytes -> sizeBytes + (result.isLast() ? 0 : estimateNextPageBytes(sizeBytes)))
+                .sum();
         growthFactor = 1;
         meter.updateReservations();
         nextResult = result.isLast() ? null : scan.fetchPages();
