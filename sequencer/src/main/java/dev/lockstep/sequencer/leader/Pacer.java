@@ -120,7 +120,8 @@ final class Pacer {
     long getDueMillis(boolean hasWork, boolean isSynchronous, boolean isCatchingUp) {
         long inputIntervalMillis =
                 isSynchronous ? Math.ceilDiv(intervalMillis, SYNCHRONOUS_INTERVAL_DIVISOR) : intervalMillis;
-        long minIntervalMillis = isLeavingSlack && !isCatchingUp ? getSlackIntervalMillis() : inputIntervalMillis;
+        long minIntervalMillis =
+                isLeavingSlack && !isCatchingUp ? getSlackIntervalMillis(inputIntervalMillis) : inputIntervalMillis;
         long dueMillis =
                 lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
         if (backlogBytesByTimestamp.isEmpty()) {
@@ -129,8 +130,8 @@ final class Pacer {
         return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
     }
 
-    private long getSlackIntervalMillis() {
-        long slackMillis = Math.max(SLACK_INTERVAL_FACTOR * intervalMillis, stepMillis + stepMillis / 2);
+    private long getSlackIntervalMillis(long inputIntervalMillis) {
+        long slackMillis = Math.max(SLACK_INTERVAL_FACTOR * inputIntervalMillis, stepMillis + stepMillis / 2);
         return Math.min(slackMillis, Math.max(intervalMillis, stepMillis) + MAX_SLACK_MILLIS);
     }
 }
