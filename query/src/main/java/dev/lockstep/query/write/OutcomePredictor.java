@@ -43,6 +43,7 @@ final class OutcomePredictor implements AutoCloseable {
     private final Map<Integer, TableState> tables = new LinkedHashMap<>();
     private final WorkLimit workLimit = new WorkLimit();
     private @Nullable TransactionEvaluation evaluation;
+    private long maxChunkBytes = MAX_CHUNK_BYTES;
     private long chunkBytes;
     private long builtChangeCount;
 
@@ -107,6 +108,11 @@ final class OutcomePredictor implements AutoCloseable {
                 .filter(state -> state.hasUnboundedCost)
                 .map(state -> state.definition)
                 .toList();
+    }
+
+    /** Keeps chunks for as long as the user's memory allows, because the workers cannot check them later. */
+    void keepAllChunks() {
+        maxChunkBytes = Long.MAX_VALUE;
     }
 
     void addChunk(ChangeSegment segment, int changeCount) {
@@ -202,7 +208,7 @@ final class OutcomePredictor implements AutoCloseable {
         for (TableState state : tables.values()) {
             sizeBytes += state.overlay == null ? 0 : state.overlay.getSizeBytes();
         }
-        if (chunkBytes > MAX_CHUNK_BYTES || !tryResize(sizeBytes)) {
+        if (chunkBytes > maxChunkBytes || !tryResize(sizeBytes)) {
             for (TableState state : tables.values()) {
                 state.isDiscarded = true;
                 state.dropOverlay();

@@ -222,6 +222,9 @@ public final class PendingWrites {
         int changeCount = builder.getChangeCount();
         ChangeSegment chunk = buildChunk(null);
         hasChunks = true;
+        if (isHoldingChunks) {
+            outcomes.keepAllChunks();
+        }
         outcomes.addChunk(chunk, changeCount);
         if (!isHoldingChunks) {
             waiter.await(getWriter().appendChunk(chunk));

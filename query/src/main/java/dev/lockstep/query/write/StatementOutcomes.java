@@ -70,6 +70,10 @@ final class StatementOutcomes implements AutoCloseable {
         predictor.markUnboundedCost(table);
     }
 
+    void keepAllChunks() {
+        predictor.keepAllChunks();
+    }
+
     void addChunk(ChangeSegment chunk, int changeCount) {
         predictor.addChunk(chunk, changeCount);
     }
