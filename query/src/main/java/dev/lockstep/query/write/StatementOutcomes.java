@@ -165,12 +165,16 @@ final class StatementOutcomes implements AutoCloseable {
         }
     }
 
-    /** Checks the {@link WorkLimit}, leaves the open statements to the workers, and returns the conditions under which they may commit. */
+    /** Checks the {@link WorkLimit} and the growth of costly statements, leaves the open statements to the workers, and returns the conditions under which they may commit. */
     CommitConditions beginCommit() {
         isResolvable = false;
         if (!isCheckedForCommit) {
             isStrict = true;
             evaluateAgain(predictor.listTablesWithUnboundedCost(), this::chooseSnapshot);
+            WriteFailure failure = predictor.getEvaluation().findFailure(0);
+            if (failure != null && failure.statementIndex() == WriteFailure.COMMIT_INDEX) {
+                throw failure.toException();
+            }
         }
         return new CommitConditions(
                 reportedCount, reportedOffsets, isCheckedForCommit ? Long.MAX_VALUE : backend.getWriteHeadroomBytes());
