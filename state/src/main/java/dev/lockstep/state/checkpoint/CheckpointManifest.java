@@ -117,7 +117,7 @@ public record CheckpointManifest(
         return parts;
     }
 
-    /** Returns a manifest that restores only the table or log called {@code name}. */
+    /** Returns a manifest that restores only the tables and logs in {@code names}. */
     public CheckpointManifest selectState(Set<String> names) {
         List<Table> selectedTables =
                 tables.stream().filter(table -> names.contains(table.name())).toList();
