@@ -108,7 +108,7 @@ final class LocalClusterIT {
         assertThat(queryTotal(1)).isEqualTo("30000.00");
         for (String view : List.of("pairs", "labels")) {
             assertThatThrownBy(() -> queryValue(0, "SELECT count(*) FROM " + view))
-                    .hasMessageContaining("exceeded a limit");
+                    .hasMessageContaining("the view is suspended");
         }
         assertThat(listNodes("worker"))
                 .allMatch(node -> node.get("state").asText().equals("running"));

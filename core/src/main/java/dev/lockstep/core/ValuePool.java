@@ -23,7 +23,6 @@ public final class ValuePool {
     private static final int MIN_PREFETCHED_ENTRY_COUNT = 8192;
 
     private static final int PREFETCH_BLOCK_SIZE = 256;
-    private static final int LARGE_VALUE_BYTES = 16 << 10;
 
     /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
     private @Nullable PoolPage[] pages = new PoolPage[1];
@@ -38,7 +37,6 @@ public final class ValuePool {
     private final IntStack pagesToSweep = new IntStack();
     private int[] sweepBlock = new int[0];
     private int sweepBlockSize;
-    private Runnable largeValueListener = () -> {};
 
     /** The first page that is not full. New entries go there, so that the last pages become empty when the pool shrinks. */
     private int openPageIndex;
@@ -74,16 +72,8 @@ public final class ValuePool {
         if (entry < 0) {
             entry = addEntry(hash, bytes, offset, length);
             partition.add(hash, entry);
-            if (length >= LARGE_VALUE_BYTES) {
-                largeValueListener.run();
-            }
         }
         return Words.FIRST_HANDLE + entry;
-    }
-
-    /** Runs {@code listener} after each large value that is added, so that the owner can watch the heap. */
-    public void setLargeValueListener(Runnable listener) {
-        largeValueListener = listener;
     }
 
     /** Returns a handle's bytes, which the caller must not modify. They may be a copy. */

@@ -96,11 +96,6 @@ public final class SequencerNode {
         return state.getLatestTimestamp();
     }
 
-    /** Returns the timestamp of the last catalog change, or 0. */
-    public long getCatalogTimestamp() {
-        return state.getCatalogs().getNewest().timestamp();
-    }
-
     public WorkerState getWorkerState() {
         return state.getWorkerState();
     }

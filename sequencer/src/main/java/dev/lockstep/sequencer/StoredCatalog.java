@@ -3,7 +3,8 @@ package dev.lockstep.sequencer;
 /**
  * One version of the catalog, which is effective at {@code timestamp}.
  *
- * @param workerStateVersion the version of the {@link WorkerState} when this catalog was committed
+ * @param workerStateVersion the version of the {@link WorkerState} when this catalog was committed; unused,
+ *     but part of the stored format
  * @param bytes the encoded {@link dev.lockstep.core.CatalogDifference} from the previous version
  */
 public record StoredCatalog(long version, long timestamp, long workerStateVersion, byte[] bytes) {

@@ -29,11 +29,8 @@ public final class WorkLimiter {
     private static final long MAX_EXCESS_NANOS = 400 * MILLI_NANOS;
     private static final long MAX_DROPPED_NANOS = 50 * MILLI_NANOS;
 
-    /** About a hundred times the usual cost. */
+    /** About a hundred times the usual cost. Stored rows count too, because a cold JVM may have to sort them after a restore. */
     private static final long NANOS_PER_ROW = 10_000;
-
-    /** For rebuilding a cache after a restore. */
-    private static final long NANOS_PER_STORED_ROW = 3_000;
 
     /** The allowance for wide rows, as a multiple of the time that applying them to the tables has taken. */
     private static final int TABLE_TIME_FACTOR = 4;
@@ -42,7 +39,7 @@ public final class WorkLimiter {
     private static final double MAX_SLOW_SCORE = 6.5;
 
     private static final int BACKLOG_SCORE = 3;
-    private static final long BACKLOG_SLACK_MILLIS = 50;
+
     private static final double SCORE_DECAY_MILLIS = 10_000;
 
     private record SlowStep(long timestamp, long durationMillis, double score, int count) {
@@ -51,9 +48,7 @@ public final class WorkLimiter {
                 return new SlowStep(timestamp, nextDurationMillis, score, count);
             }
             long gapMillis = getGapMillis(nextTimestamp);
-            double nextScore = gapMillis <= BACKLOG_SLACK_MILLIS
-                    ? score + BACKLOG_SCORE
-                    : score + 1 - gapMillis / SCORE_DECAY_MILLIS;
+            double nextScore = gapMillis < 0 ? score + BACKLOG_SCORE : score + 1 - gapMillis / SCORE_DECAY_MILLIS;
             return new SlowStep(nextTimestamp, nextDurationMillis, nextScore, count + 1);
         }
 
@@ -128,8 +123,8 @@ public final class WorkLimiter {
 
     private boolean suspendIfSuperlinear(StreamOperator operator, double cpuShare) {
         OperatorUsage usage = operator.getUsage();
-        long ownAllowance = NANOS_PER_ROW * usage.getStepRowCount()
-                + NANOS_PER_STORED_ROW * operator.getContext().getRowCount();
+        long ownAllowance =
+                NANOS_PER_ROW * (usage.getStepRowCount() + operator.getContext().getRowCount());
         long excessNanos = Math.max(
                 getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance),
                 getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));

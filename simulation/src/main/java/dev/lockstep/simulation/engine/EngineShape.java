@@ -37,6 +37,10 @@ public record EngineShape(
                 : createRandom(random, random.nextInt(1, 4), random.nextInt(8) == 0 ? 1 : 2);
     }
 
+    public static EngineShape createSingleGroup(RandomGenerator random) {
+        return createRandom(random, 1, 1).withResizing(Resizing.NONE);
+    }
+
     /** Returns a cluster of one group whose uncommitted input expires within seconds. */
     public static EngineShape createWithShortRetention(RandomGenerator random) {
         return createRandom(random, 1, 2, Duration.ofSeconds(random.nextInt(4, 10)));

@@ -10,6 +10,7 @@ import dev.lockstep.simulation.SeedRunner;
 import dev.lockstep.simulation.Workload;
 import dev.lockstep.simulation.client.ClientWorkload;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.EngineWorkload;
 import dev.lockstep.simulation.inputlog.InputLogWorkload;
 import dev.lockstep.transport.Environment;
@@ -42,7 +43,11 @@ class PlantedBugTest {
     @Test
     void catchesStaleReadAfterFailover() {
         assertCaught(
-                EngineWorkload::new, NodeRole.SEQUENCER, StaleReadAfterFailover::new, Invariant.STRICT_READ_FRESHNESS);
+                (simulation, decorator) -> new EngineWorkload(
+                        simulation, decorator, EngineShape.createSingleGroup(simulation.getRandom())),
+                NodeRole.SEQUENCER,
+                StaleReadAfterFailover::new,
+                Invariant.STRICT_READ_FRESHNESS);
     }
 
     @Test
@@ -68,6 +73,7 @@ class PlantedBugTest {
         EnvironmentDecorator decorator =
                 (role, environment) -> role == faultyRole ? bug.apply(environment) : environment;
         boolean isCaught = LongStream.range(0, MAX_SEED_COUNT)
+                .parallel()
                 .mapToObj(seed ->
                         SeedRunner.findFailure(seed, simulation -> workloadFactory.apply(simulation, decorator)))
                 .anyMatch(failure -> failure.isPresent()
