@@ -25,7 +25,7 @@ public final class DefinitionLimits {
     private static final long BYTES_PER_OPERATOR = 1300;
     private static final long BYTES_PER_VIEW = 2700;
     private static final long BYTES_PER_TABLE = 3200;
-    private static final double MAX_SHARD_HEAP_FRACTION = 0.7;
+    private static final double MAX_SHARD_HEAP_FRACTION = 0.55;
 
     private PersistentMap<Integer, Catalog.RelationEntry> measuredRelations = PersistentMap.createEmpty();
     private long totalBytes;

@@ -6,6 +6,7 @@ import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalNode.GatewayPorts;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The options of local nodes. A node on its own assumes that it has the machine, so these divide it. */
@@ -14,6 +15,8 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     private static final int MAX_WORKER_THREAD_COUNT = 6;
     /** With fewer processors for each node, concurrent collection competes with the node itself. */
     private static final int MIN_CONCURRENT_COLLECTOR_PROCESSORS = 6;
+    /** A heap below 2 GB, in which a worker needs the compressed references that ZGC lacks. */
+    private static final Pattern SMALL_HEAP_OPTION = Pattern.compile("-Xmx(1[gG]|1?\\d{1,3}[mM])\\b");
 
     private static final int MAX_LOG_COPY_COUNT = 3;
     /** With more processes than this for each core, optimizing compilation costs more than it gains. */
@@ -70,7 +73,12 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, maxHeapMebibytes);
         int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, 1, getCoreCount());
         String options = "-Xmx%dm -XX:ActiveProcessorCount=%d".formatted(heapMebibytes, processorCount);
-        if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS && heapMebibytes == maxHeapMebibytes) {
+        if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS
+                && heapMebibytes == maxHeapMebibytes
+                && !(node.role() == NodeRole.WORKER
+                        && SMALL_HEAP_OPTION
+                                .matcher(System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", ""))
+                                .find())) {
             return options + " -XX:+UseZGC -Xms1g";
         }
         return isCrowdedWorker(node) ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;

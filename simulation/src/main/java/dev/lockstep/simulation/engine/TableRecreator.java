@@ -19,6 +19,7 @@ import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.rpc.Futures;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 final class TableRecreator extends BankClient {
     private static final String PERMANENT_TABLE = "permanent";
     private static final String RECREATED_TABLE = "recreated";
+    private static final ReadOptions BOUNDED = new ReadOptions(null, 1_000L, 0);
 
     private final NavigableMap<Long, Long> acknowledgedValues = new TreeMap<>();
     private final Set<Long> refusedValues = new HashSet<>();
@@ -57,8 +59,8 @@ final class TableRecreator extends BankClient {
         if (gateway.getCachedCatalog().findRelation(RECREATED_TABLE) == null || random.nextInt(10) == 0) {
             recreateTable(gateway);
         }
-        ReadOptions options = random.nextBoolean() ? ReadOptions.STRICT : new ReadOptions(null, 1_000L, 0);
-        handleOutcome(gateway.acquireSnapshot(options), snapshot -> readTables(gateway, snapshot));
+        ReadOptions options = random.nextBoolean() ? ReadOptions.STRICT : BOUNDED;
+        startRead(gateway, options);
         disconnect();
     }
 
@@ -83,12 +85,21 @@ final class TableRecreator extends BankClient {
                 .whenComplete((timestamp, failure) -> deliver(() -> {
                     if (failure == null) {
                         acknowledgedValues.put(timestamp, value);
+                        startRead(gateway, BOUNDED);
                     } else if (LockstepException.from(failure).getCode() != ErrorCode.OUTCOME_UNKNOWN) {
                         checkFailure(failure, List.of());
                         refusedValues.add(value);
                         checkRefusal(value);
                     }
                 }));
+    }
+
+    /** The scans start after a delay, so that a later transaction may have dropped their table. */
+    private void startRead(Gateway gateway, ReadOptions options) {
+        handleOutcome(
+                gateway.acquireSnapshot(options),
+                snapshot -> simulation.schedule(
+                        Duration.ofMillis(random.nextInt(200)), () -> readTables(gateway, snapshot)));
     }
 
     private void readTables(Gateway gateway, Snapshot snapshot) {

@@ -51,7 +51,7 @@ final class StatusBuilder {
                 .filter(Objects::nonNull)
                 .toList();
         long minHeapBytes = workers.stream()
-                .mapToLong(worker -> worker.memory().maxHeapBytes())
+                .mapToLong(worker -> worker.memory().effectiveHeapBytes())
                 .filter(bytes -> bytes > 0)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The account of the serving worker with the least headroom, which is null if no worker has reported.
  *
- * @param shardHeapBytes the smallest heap of a serving worker, divided by its number of shards
+ * @param shardHeapBytes the smallest effective heap of a serving worker, divided by its number of shards
  */
 public record WriteCapacity(@Nullable Address worker, MemoryStatus memory, int groupCount, long shardHeapBytes) {
     public static final WriteCapacity UNKNOWN = new WriteCapacity(null, MemoryStatus.UNKNOWN, 0, Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import dev.lockstep.state.memory.MemoryUse;
  *
  * @param stateBytes all state outside the Java heap, of which {@code spilledBytes} are on disk and {@code valueBytes} are interned values
  * @param operatorHeapBytes what the operators hold on the Java heap
+ * @param effectiveHeapBytes the size of a heap without compressed references that holds as many small objects as the worker's
  */
 public record MemoryStatus(
         long stateBytes,
@@ -17,8 +18,10 @@ public record MemoryStatus(
         long operatorHeapBytes,
         long budgetBytes,
         long spillLimitBytes,
-        long maxHeapBytes) {
+        long effectiveHeapBytes) {
     public static final MemoryStatus UNKNOWN = new MemoryStatus(0, 0, 0, 0, 0, 0, 0);
+
+    private static final double HEAP_FACTOR = System.getProperty("java.vm.compressedOopsMode") == null ? 1 : 1.35;
 
     public static MemoryStatus measureBudget(MemoryBudget budget) {
         return new MemoryStatus(
@@ -28,7 +31,7 @@ public record MemoryStatus(
                 budget.getHeap().getUsedBytes(),
                 budget.getLimitBytes(),
                 budget.getSpillLimitBytes(),
-                Runtime.getRuntime().maxMemory());
+                (long) (HEAP_FACTOR * Runtime.getRuntime().maxMemory()));
     }
 
     /** Returns the bytes by which the state may still grow. */
