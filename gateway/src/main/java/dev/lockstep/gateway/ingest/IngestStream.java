@@ -193,6 +193,7 @@ public final class IngestStream {
         }
         entry.tables.addAll(segment.tables());
         entry.userName = segment.userName();
+        entry.checkedVersion = Math.min(entry.checkedVersion, segment.checkedVersion());
         long sizeBytes = segment.bytes().length + ENTRY_OVERHEAD_BYTES;
         openEntry = isLast ? null : entry;
         if (isLast) {
@@ -333,7 +334,7 @@ public final class IngestStream {
 
     private boolean checkTables(PendingEntry entry, Catalog catalog) {
         try {
-            ValidSegment.checkWritable(catalog, entry.userName, loginVersion, entry.tables);
+            ValidSegment.checkWritable(catalog, loginVersion, entry);
             return true;
         } catch (LockstepException refusal) {
             entry.refusal = refusal;

@@ -32,6 +32,9 @@ final class PendingEntry {
     @Nullable
     String userName;
 
+    /** The oldest catalog version under which the tables and grants of a chunk were checked. */
+    long checkedVersion = Long.MAX_VALUE;
+
     /** Zero for an unfinished entry, and for the one without content that ends a stream with its refusal. */
     int transactionCount;
 

@@ -13,13 +13,15 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  * A segment that is safe to put into the log while its tables exist.
  *
  * @param userName the user who must still be allowed to write the tables at the commit, or null for the system
+ * @param checkedVersion the catalog version under which that was checked, or 0
  */
 public record ValidSegment(
         byte[] bytes,
         int transactionCount,
         List<TableDefinition> tables,
-        @Nullable String userName) {
+        @Nullable String userName,
+        long checkedVersion) {
     /** Validators keep their buffers. They are pooled, not thread-local, because HTTP requests run on virtual threads. */
     private static final Queue<SegmentValidator> IDLE_VALIDATORS = new ArrayBlockingQueue<>(16);
 
@@ -40,11 +44,11 @@ public record ValidSegment(
     private static final long MAX_POOLED_WORD_COUNT = 1 << 18;
 
     public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
-        this(bytes, transactionCount, tables, null);
+        this(bytes, transactionCount, tables, null, 0);
     }
 
     public ValidSegment withUser(String name) {
-        return new ValidSegment(bytes, transactionCount, tables, name);
+        return new ValidSegment(bytes, transactionCount, tables, name, 0);
     }
 
     /** Validates a client's segment on the calling thread, against the tables and the user's grants in catalog. */
@@ -57,51 +61,61 @@ public record ValidSegment(
             ChangeSegment segment, Catalog catalog, String userName, Consumer<CatalogRelation> tableCheck) {
         SegmentValidator validator =
                 Objects.requireNonNullElseGet(IDLE_VALIDATORS.poll(), SegmentValidator::forUntrustedInput);
-        IntFunction<TableDefinition> tables = id -> {
+        Map<Integer, TableDefinition> tablesById = new TreeMap<>();
+        Function<Integer, TableDefinition> resolver = id -> {
             CatalogRelation relation = catalog.getRelation(id);
             tableCheck.accept(relation);
             return getWritableTable(catalog, userName, relation.name());
         };
-        SegmentSummary summary = validator.validate(segment, tables);
-        ValidSegment valid = create(segment, summary, tables);
-        if (valid.tables.stream()
-                .allMatch(
-                        table -> (long) summary.changeCount() * table.columns().size() <= MAX_POOLED_WORD_COUNT)) {
+        SegmentSummary summary =
+                requireTransaction(validator.validate(segment, id -> tablesById.computeIfAbsent(id, resolver)));
+        List<TableDefinition> tables = List.copyOf(tablesById.values());
+        long maxColumnCount = 0;
+        for (TableDefinition table : tables) {
+            maxColumnCount = Math.max(maxColumnCount, table.columns().size());
+        }
+        if (summary.changeCount() * maxColumnCount <= MAX_POOLED_WORD_COUNT) {
             IDLE_VALIDATORS.offer(validator);
         }
-        return valid.withUser(userName);
+        return new ValidSegment(segment.getBytes(), summary.transactionCount(), tables, userName, catalog.getVersion());
     }
 
     static ValidSegment validate(
             ChangeSegment segment, SegmentValidator validator, IntFunction<TableDefinition> tables) {
-        return create(segment, validator.validate(segment, tables), tables);
-    }
-
-    private static ValidSegment create(
-            ChangeSegment segment, SegmentSummary summary, IntFunction<TableDefinition> tables) {
-        if (summary.transactionCount() == 0) {
-            throw new LockstepException(ErrorCode.PROTOCOL_VIOLATION, "a segment must hold at least one transaction");
-        }
+        SegmentSummary summary = requireTransaction(validator.validate(segment, tables));
         return new ValidSegment(
                 segment.getBytes(),
                 summary.transactionCount(),
                 summary.tableIds().stream().sorted().map(tables::apply).toList());
     }
 
-    /** Throws unless tables still exist in catalog and userName, if it is not null, may write them. */
-    static void checkWritable(
-            Catalog catalog, @Nullable String userName, long loginVersion, Collection<TableDefinition> tables) {
+    private static SegmentSummary requireTransaction(SegmentSummary summary) {
+        if (summary.transactionCount() == 0) {
+            throw new LockstepException(ErrorCode.PROTOCOL_VIOLATION, "a segment must hold at least one transaction");
+        }
+        return summary;
+    }
+
+    /** Throws unless the entry's tables still exist in catalog and its user, if it has one, may write them. */
+    static void checkWritable(Catalog catalog, long loginVersion, PendingEntry entry) {
+        String userName = entry.userName;
         if (userName != null) {
             catalog.getUser(userName, loginVersion);
         }
-        tables.stream().sorted(Comparator.comparingInt(TableDefinition::id)).forEach(table -> {
-            if (!CatalogCache.hasTable(catalog, table)) {
-                throw LockstepException.format(ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
-            }
-            if (userName != null) {
-                getWritableTable(catalog, userName, table.name());
-            }
-        });
+        if (entry.checkedVersion == catalog.getVersion()) {
+            return;
+        }
+        entry.tables.stream()
+                .sorted(Comparator.comparingInt(TableDefinition::id))
+                .forEach(table -> {
+                    if (!CatalogCache.hasTable(catalog, table)) {
+                        throw LockstepException.format(
+                                ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
+                    }
+                    if (userName != null) {
+                        getWritableTable(catalog, userName, table.name());
+                    }
+                });
     }
 
     /** Returns the table, or throws unless the user may write it. */

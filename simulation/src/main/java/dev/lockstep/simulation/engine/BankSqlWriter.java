@@ -102,7 +102,7 @@ final class BankSqlWriter extends BankClient {
             int statementCount = builder.getChangeCount();
             StatementHeader header = new StatementHeader(
                     id, namedRowCounts.size() - statementCount, Collections.nCopies(statementCount, 1), conditions);
-            return new ValidSegment(builder.buildChunk().withHeader(header).getBytes(), 1, List.of(), null);
+            return new ValidSegment(builder.buildChunk().withHeader(header).getBytes(), 1, List.of());
         }
 
         private CommitConditions createConditions(List<Long> reportedCounts) {
