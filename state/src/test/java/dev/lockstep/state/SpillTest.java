@@ -136,7 +136,7 @@ class SpillTest {
                 StateStore store = new StateStore(budget)) {
             RowTable table = store.openTable("t", TableLayout.of(1, 1).withVersioning(true));
             for (int step = 1; step <= 4; step++) {
-                store.beginStep(step * 2 * StateStore.HISTORY_MILLIS);
+                store.beginStep(step * 2L * StateStore.HISTORY_MILLIS);
                 store.getPool().sweep();
                 for (int key = 0; key < 40_000; key++) {
                     int row = table.findOrInsert(new long[] {TextWords.fromString("document " + key, store.getPool())});
@@ -153,7 +153,7 @@ class SpillTest {
 
             store.dropTable("t");
             for (int step = 5; step <= 6; step++) {
-                store.beginStep(step * 2 * StateStore.HISTORY_MILLIS);
+                store.beginStep(step * 2L * StateStore.HISTORY_MILLIS);
                 store.getPool().sweep();
             }
 
