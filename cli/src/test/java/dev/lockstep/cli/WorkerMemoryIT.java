@@ -115,6 +115,20 @@ final class WorkerMemoryIT {
         assertThat(database.queryLong(CONTENT_QUERY)).isEqualTo(10);
     }
 
+    @Test
+    @Order(4)
+    void splitsAChunkThatAnUpdateEnlarges() throws Exception {
+        copyRows("notes", 1000);
+        database.execute(
+                "CREATE MATERIALIZED VIEW note_total AS SELECT count(*) AS row_count, sum(length(body)) FROM notes");
+
+        database.execute("UPDATE notes SET body = repeat(body, 20) WHERE id % 2 = 0");
+
+        assertThat(database.queryRows("SELECT count(DISTINCT id), sum(length(body)) FROM notes"))
+                .containsExactly("1000|10500000");
+        assertThat(database.queryRows("SELECT * FROM note_total")).containsExactly("1000|10500000");
+    }
+
     private static List<JsonNode> listWorkers() throws Exception {
         return cluster.fetchNodes()
                 .filter(node -> node.get("role").asText().equals("worker"))
