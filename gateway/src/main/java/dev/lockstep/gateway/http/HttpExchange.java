@@ -110,8 +110,11 @@ final class HttpExchange {
     /** Decodes the body, and adds the memory for it and its decoded copies to {@code reservation} as it arrives. */
     <T> T readJson(Class<T> type, QueryMemory.Reservation reservation) throws IOException {
         ByteWriter received = new ByteWriter();
-        for (byte[] block;
-                received.getSize() <= MAX_JSON_BODY_BYTES && (block = body.readNBytes(READ_BLOCK_BYTES)).length > 0; ) {
+        while (received.getSize() <= MAX_JSON_BODY_BYTES) {
+            byte[] block = body.readNBytes(READ_BLOCK_BYTES);
+            if (block.length == 0) {
+                break;
+            }
             reservation.addBytes(COPIES_PER_BODY * block.length);
             received.writeRaw(block);
         }
