@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction's DDL and writes take effect together, for writers and readers on any gateway. */
@@ -82,6 +83,35 @@ class AtomicDdlTest {
 
         assertThatThrownBy(() -> runScript(writer, "SELECT id FROM @ AS OF " + timestamp))
                 .hasMessageContaining("was created after");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"DELETE FROM @", "BEGIN; DELETE FROM @ WHERE id IN (1, 2)", "INSERT INTO @ VALUES (3), (4)"})
+    void writesToATableThatAnotherGatewayHasJustRecreated(String script) {
+        for (int round = 0; round < 10; round++) {
+            runScript(writer, RECREATE);
+
+            assertThat(other.executeScript(script.replace("@", name), _ -> {})).containsExactly(2L);
+            runScript(other, "COMMIT");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'" + RECREATE + "', SERIALIZATION_FAILURE", "DROP TABLE @ CASCADE, UNDEFINED_TABLE"})
+    void failsACommitWhoseTableWasDroppedConcurrently(String ddl, ErrorCode expectedCode) {
+        runScript(other, "BEGIN; INSERT INTO @ VALUES (3)");
+        runScript(writer, ddl);
+
+        assertThatThrownBy(() -> runScript(other, "COMMIT")).hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+
+    @Test
+    void reportsNoRowCountForATableThatWasRecreatedConcurrently() {
+        other.execute(SqlParser.parse("DELETE FROM " + name).getFirst(), List.of());
+        runScript(writer, RECREATE);
+
+        assertThatThrownBy(other::resolveWrites).hasFieldOrPropertyWithValue("code", ErrorCode.SERIALIZATION_FAILURE);
     }
 
     @Test

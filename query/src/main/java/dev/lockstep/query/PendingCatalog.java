@@ -113,9 +113,7 @@ final class PendingCatalog {
     private void checkWritable(TableDefinition table, Catalog next, CatalogUser user) {
         if (!(next.findRelation(table.id()) instanceof CatalogTable current
                 && current.definition().equals(table))) {
-            throw WriteFailure.forConflict("a concurrent transaction has changed the catalog under table \"%s\""
-                            .formatted(table.name()))
-                    .toException();
+            throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
         if (base.findRelation(table.id()) != null) {
             base.checkGrant(

@@ -2,11 +2,14 @@ package dev.lockstep.query;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.HashSet;
@@ -24,6 +27,7 @@ final class SessionTransaction {
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
     private @Nullable Long nowTimestamp;
+    private @Nullable Catalog firstWriteCatalog;
 
     /** {@code writes} is empty; sessions reuse its buffers between transactions. */
     SessionTransaction(Backend backend, Waiter waiter, PendingWrites writes, SessionSettings settings) {
@@ -39,6 +43,13 @@ final class SessionTransaction {
             nowTimestamp = snapshot != null ? snapshot.timestamp() : System.currentTimeMillis();
         }
         return nowTimestamp;
+    }
+
+    /** Updates the cached catalog before the first write is bound, since another gateway may have recreated its table. */
+    void refreshCatalog(ParsedStatement statement) {
+        if (firstWriteCatalog == null && pendingCatalog == null && statement.isWrite()) {
+            firstWriteCatalog = waiter.await(backend.fetchCatalog());
+        }
     }
 
     PendingWrites openWrites() {
@@ -123,7 +134,28 @@ final class SessionTransaction {
             }
             pendingCatalog.commit();
         }
-        return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
+        return hasWrites ? OptionalLong.of(commitWrites()) : OptionalLong.empty();
+    }
+
+    /** Commits writes without DDL. A concurrently recreated table is a conflict, because a retry will find it. */
+    private long commitWrites() {
+        try {
+            return writes.commit();
+        } catch (LockstepException failure) {
+            if (failure.getCode() == ErrorCode.UNDEFINED_TABLE && firstWriteCatalog != null) {
+                checkNoTableIsRecreated(firstWriteCatalog, waiter.await(backend.fetchCatalog()));
+            }
+            throw failure;
+        }
+    }
+
+    private void checkNoTableIsRecreated(Catalog earlier, Catalog current) {
+        for (int tableId : writes.getWrittenTableIds()) {
+            CatalogRelation table = earlier.findRelation(tableId);
+            if (table != null && current.findRelation(tableId) == null && current.findRelation(table.name()) != null) {
+                throw WriteFailure.forCatalogConflict(table.name()).toException();
+            }
+        }
     }
 
     private void checkReadable(LogicalPlan plan, Catalog committedCatalog, Set<Integer> visitedIds) {

@@ -30,6 +30,7 @@ record SnapshotBinder(
 
     /** Binds against the newest catalog, or for a query that DDL has since invalidated, against that of the snapshot. */
     Statement bindStatement() {
+        transaction.refreshCatalog(parsed);
         try {
             return binder.bind(transaction.findPendingCatalog(), parsed, values);
         } catch (LockstepException failure) {

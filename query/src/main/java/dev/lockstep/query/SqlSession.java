@@ -120,6 +120,7 @@ public final class SqlSession {
     /** Resolves parameter types and result columns. A declared type of UNKNOWN is inferred. */
     public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
         return runPreparation(() -> {
+            openTransaction().refreshCatalog(parsed);
             StatementDescription description =
                     binder.describe(openTransaction().findPendingCatalog(), parsed, declaredTypes);
             return new PreparedStatement(parsed, description.parameterTypes(), description.resultColumns());

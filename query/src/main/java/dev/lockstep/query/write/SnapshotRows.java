@@ -7,6 +7,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.StoredRows;
+import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
@@ -53,7 +54,7 @@ final class SnapshotRows implements StoredRows {
         this.workLimit = workLimit;
     }
 
-    /** Returns false for a table that an open transaction has created. */
+    /** Returns false for a table that was dropped, or that an open transaction has created. */
     static boolean isCommitted(TableDefinition table, Catalog catalog) {
         return catalog.findRelation(table.id()) instanceof CatalogTable committed
                 && committed.definition().equals(table);
@@ -100,6 +101,10 @@ final class SnapshotRows implements StoredRows {
     private void readRows(Expression filter, byte @Nullable [] keys, BitSet columns, RowConsumer consumer) {
         Snapshot snapshot = snapshots.get();
         if (!isCommitted(table, snapshot.catalog())) {
+            // An unassigned id is that of a table which this transaction creates, and which has no committed rows.
+            if (table.id() < snapshot.catalog().getNextId()) {
+                throw WriteFailure.forCatalogConflict(table.name()).toException();
+            }
             return;
         }
         table.primaryKey().forEach(columns::set);

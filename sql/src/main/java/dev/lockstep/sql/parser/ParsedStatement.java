@@ -9,6 +9,15 @@ import dev.lockstep.sql.syntax.StatementSyntax;
  * @param parameterCount the highest parameter number that occurs
  */
 public record ParsedStatement(StatementSyntax syntax, String text, int parameterCount) {
+    /** Returns whether the statement changes a table's rows. */
+    public boolean isWrite() {
+        return syntax instanceof StatementSyntax.InsertSyntax
+                || syntax instanceof StatementSyntax.UpdateSyntax
+                || syntax instanceof StatementSyntax.DeleteSyntax
+                || syntax instanceof StatementSyntax.TruncateSyntax
+                || syntax instanceof StatementSyntax.CopyFromSyntax;
+    }
+
     /** Omits the text and the syntax tree, which may contain passwords. */
     @Override
     public String toString() {
