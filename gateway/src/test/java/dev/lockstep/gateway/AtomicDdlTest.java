@@ -13,6 +13,7 @@ import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,6 +113,51 @@ class AtomicDdlTest {
         runScript(writer, RECREATE);
 
         assertThatThrownBy(other::resolveWrites).hasFieldOrPropertyWithValue("code", ErrorCode.SERIALIZATION_FAILURE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT n FROM @_constant", "SELECT count(*) FROM pg_tables WHERE tablename LIKE '@_copy%'"})
+    void readsTheDefinitionsThatAnotherGatewayHasJustCommitted(String query) {
+        for (long round = 1; round <= 10; round++) {
+            runScript(
+                    writer,
+                    "CREATE OR REPLACE VIEW @_constant AS SELECT %d AS n; CREATE TABLE @_copy%d (id int)"
+                            .formatted(round, round));
+
+            assertThat(runScript(other, query)).containsExactly(round);
+        }
+    }
+
+    @Test
+    void subscribesToAViewThatAnotherGatewayHasJustRecreated() {
+        for (int round = 0; round < 10; round++) {
+            runScript(writer, RECREATE);
+            var result = (StatementResult.Protocol) other.execute(
+                    SqlParser.parse("SUBSCRIBE " + name + "_total").getFirst(), List.of());
+
+            assertThat(((Statement.Subscribe) result.statement())
+                            .views()
+                            .getFirst()
+                            .view()
+                            .id())
+                    .isEqualTo(cluster.gateways
+                            .getFirst()
+                            .getCachedCatalog()
+                            .getMaterializedView(name + "_total")
+                            .id());
+        }
+    }
+
+    @Test
+    void keepsTheTimeZoneOfEachDefinitionAfterConcurrentDdl() {
+        runScript(writer, """
+                BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo';
+                CREATE MATERIALIZED VIEW @_hours AS SELECT extract(hour FROM to_timestamp(id))::int AS n FROM @;
+                SET LOCAL TIME ZONE 'UTC'""");
+        runScript(other, "REVOKE ALL ON @ FROM @");
+
+        assertThat(runScript(writer, "COMMIT; SELECT n FROM @_hours")).containsExactly(9L, 9L);
     }
 
     @Test

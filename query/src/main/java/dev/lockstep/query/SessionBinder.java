@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
@@ -24,6 +25,7 @@ final class SessionBinder {
     private final String userName;
     private final SessionSettings settings;
     private long lastCatalogVersion;
+    private boolean lastStatementNamesRelations;
     private Runnable lastAccessCheck = () -> {};
 
     /** The version of the first catalog in which the user was found, which tells it from a later user of the same name. */
@@ -55,6 +57,11 @@ final class SessionBinder {
         return lastCatalogVersion;
     }
 
+    /** Returns whether the last statement names a table, a view or a system catalog. */
+    boolean lastStatementNamesRelations() {
+        return lastStatementNamesRelations;
+    }
+
     /** Returns a check that the user may still run the last statement. */
     Runnable getLastAccessCheck() {
         return lastAccessCheck;
@@ -84,12 +91,12 @@ final class SessionBinder {
     }
 
     Statement bind(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
-        return resolve(pendingCatalog, catalog -> bindAgainst(catalog, parsed, values));
+        return resolve(pendingCatalog, catalog -> bindAgainst(catalog, parsed, values, settings.getTimeZone()));
     }
 
-    Statement bindAgainst(Catalog catalog, ParsedStatement parsed, List<Literal> values) {
+    Statement bindAgainst(Catalog catalog, ParsedStatement parsed, List<Literal> values, SqlTimeZone zone) {
         CatalogUser user = getUser(catalog);
-        BoundStatement bound = Binder.bind(catalog, parsed, values, settings.getTimeZone());
+        BoundStatement bound = Binder.bind(catalog, parsed, values, zone);
         bound.checkAccess(catalog, user);
         recordBinding(bound, catalog);
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
@@ -107,6 +114,7 @@ final class SessionBinder {
     private void recordBinding(BoundStatement bound, Catalog catalog) {
         Set<Grant> grants = bound.requiredGrants();
         lastCatalogVersion = catalog.getVersion();
+        lastStatementNamesRelations = !grants.isEmpty() || bound.readsSystemView();
         lastAccessCheck = () -> {
             Catalog newest = backend.getCachedCatalog();
             getUser(newest);

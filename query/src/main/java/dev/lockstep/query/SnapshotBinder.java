@@ -50,8 +50,11 @@ record SnapshotBinder(
      */
     Statement rebindQuery(Statement statement, ReadOptions options, boolean mayReplaceSnapshot) {
         Select query = findQuery(statement);
-        if (query == null || !QueryRunner.needsSnapshot(query) || transaction.findPendingCatalog() != null) {
+        if (query == null || transaction.findPendingCatalog() != null) {
             return statement;
+        }
+        if (!QueryRunner.needsSnapshot(query)) {
+            return options.maxStalenessMillis() == null ? rebindWithoutSnapshot(statement) : statement;
         }
         long boundVersion = binder.getLastCatalogVersion();
         while (true) {
@@ -84,6 +87,19 @@ record SnapshotBinder(
             }
             transaction.releaseSnapshot();
         }
+    }
+
+    /**
+     * Binds against a fresh catalog a read that names relations but takes no snapshot: SUBSCRIBE, EXPLAIN, or a strict query
+     * of system catalogs or constant views.
+     */
+    Statement rebindWithoutSnapshot(Statement statement) {
+        if (!binder.lastStatementNamesRelations() || transaction.findPendingCatalog() != null) {
+            return statement;
+        }
+        return waiter.await(backend.fetchCatalog()).getVersion() == binder.getLastCatalogVersion()
+                ? statement
+                : bindStatement();
     }
 
     private @Nullable Statement tryBindAt(Snapshot snapshot) {

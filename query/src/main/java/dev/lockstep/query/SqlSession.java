@@ -298,6 +298,8 @@ public final class SqlSession {
         if (SnapshotBinder.findQuery(statement) != null) {
             statement = snapshotBinder.rebindQuery(
                     statement, settings.getReadOptions(seenTimestamp), current.findSnapshot() == null);
+        } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
+            statement = snapshotBinder.rebindWithoutSnapshot(statement);
         }
         return switch (statement) {
             case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
@@ -310,8 +312,10 @@ public final class SqlSession {
             case Statement.ChangeCatalog _ -> {
                 pendingDdlMemory.addBytes(
                         DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
+                // The commit may bind the statement again, after the session has changed its zone.
+                var zone = settings.getTimeZone();
                 Statement.ChangeCatalog change = current.applyCatalogChange(
-                        catalog -> (Statement.ChangeCatalog) binder.bindAgainst(catalog, parsed, values));
+                        catalog -> (Statement.ChangeCatalog) binder.bindAgainst(catalog, parsed, values, zone));
                 yield new Command(change.commandTag(), change.notices());
             }
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);

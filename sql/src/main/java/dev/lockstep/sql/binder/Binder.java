@@ -132,7 +132,7 @@ public final class Binder {
             throw SqlErrors.createUnsupported("a system catalog in a definition");
         }
         context.getReferencedRelationIds().forEach(id -> access.requireGrant(Privilege.READ, id));
-        return access.attachTo(statement);
+        return access.attachTo(statement, context.readsSystemView());
     }
 
     private Statement bindStatement(StatementSyntax syntax) {

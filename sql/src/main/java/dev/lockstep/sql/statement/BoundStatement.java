@@ -7,8 +7,13 @@ import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
 import java.util.Set;
 
-/** A statement and what a user needs in order to run it. */
-public record BoundStatement(Statement statement, Set<Grant> requiredGrants, Authority requiredAuthority) {
+/**
+ * A statement and what a user needs in order to run it.
+ *
+ * @param readsSystemView whether the plan contains a system catalog's rows as constants
+ */
+public record BoundStatement(
+        Statement statement, Set<Grant> requiredGrants, Authority requiredAuthority, boolean readsSystemView) {
     /** A requirement that no grant satisfies. A superuser satisfies each. */
     public sealed interface Authority {}
 
