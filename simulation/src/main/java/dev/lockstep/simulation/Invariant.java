@@ -34,6 +34,9 @@ public enum Invariant {
     ATOMIC_DDL,
     /** A result at timestamp t equals a from-scratch evaluation of the transactions at or before t. */
     FROM_SCRATCH_EQUALITY,
+    /** A SQL transaction has the row counts or the error of a serial execution, and a false prediction aborts it. */
+    SERIAL_SQL_OUTCOME,
+
     /** A feed delivers each timestamp exactly once and in order, also across reconnects. */
     EXACTLY_ONCE_FEED,
     /** Once the faults end, new transactions are saved and become visible. */

@@ -94,7 +94,7 @@ final class BankOracle {
     void observeSqlOutcome(String producer, long timestamp, SqlTransaction.Outcome outcome) {
         checkAt(
                 timestamp,
-                () -> Invariant.FROM_SCRATCH_EQUALITY.check(
+                () -> Invariant.SERIAL_SQL_OUTCOME.check(
                         outcome.equals(sqlOutcomes.get(producer)),
                         "producer=%s got %s at timestamp=%d instead of %s",
                         producer,

@@ -41,13 +41,13 @@ public sealed interface Statement {
 
     /**
      * What an INSERT does to an existing row. The expressions refer to the existing row's columns followed by the proposed
-     * row's. DO NOTHING has no assignments.
+     * row's. DO NOTHING has no assignments and the predicate FALSE.
      */
     record ConflictAction(List<Assignment> assignments, Expression predicate) {}
 
     /**
      * Inserts rows that have a value of the right type for every column; NOT NULL is not checked yet. Without
-     * {@code onConflict}, a row replaces the existing row with its key.
+     * {@code onConflict}, an existing key is an error.
      */
     record Insert(
             CatalogTable table,
