@@ -37,7 +37,7 @@ case $scenario in
     count=${2:-20000}
     template='CREATE MATERIALIZED VIEW v AS SELECT branch_id, count(*) FROM accounts WHERE balance > @ GROUP BY 1;
       DROP MATERIALIZED VIEW v;'
-    check_query="SELECT count(*) FROM lockstep.relations WHERE kind = 'materialized view'"
+    check_query="SELECT count(*) FROM lockstep.relations WHERE kind = 'm'"
     expected_result=250
     ;;
   *)

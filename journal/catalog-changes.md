@@ -48,7 +48,10 @@ The first guess was that storage and planning were the whole problem. Each of th
 | Folded constants have any size | 108 views of 3 MB killed the workers | A limit on definitions |
 
 What remains is about 13 kB of small objects per shard for a table with a view, in a flat histogram. Shrinking it would mean
-sharing operators' immutable parts between shards. Instead, DDL that the smallest heap cannot hold is refused.
+sharing operators' immutable parts between shards. Instead, DDL that the smallest heap cannot hold is refused. The first limit,
+70% of the heap, was wrong: under ZGC a 1 GB worker died at 8,700 tables with views, before reaching it. It is now 55%. With G1's
+compressed references the same six shards hold 10,000 in 657 MB, so a local cluster no longer picks ZGC for such a heap.
+Starting lists at capacity 0 gained only 1%.
 
 Letting a new sink adopt its predecessor's tables would avoid rebuilding up to 31 sibling views. It was not built: state names, error
 counts and failures all belong to the sink.

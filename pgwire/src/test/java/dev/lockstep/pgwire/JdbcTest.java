@@ -45,12 +45,12 @@ class JdbcTest {
     @ParameterizedTest
     @ValueSource(strings = {"credit int, debit int", "debit bigint, note text, credit numeric"})
     void preparedQueryFollowsARecreatedTable(String columns) throws SQLException {
-        String creation =
-                "DROP TABLE IF EXISTS legs; CREATE TABLE legs (%s); INSERT INTO legs (debit, credit) VALUES (1, 2)";
         try (Connection connection = server.connect("prepareThreshold=1");
                 PreparedStatement select = connection.prepareStatement("SELECT * FROM legs")) {
             for (String definition : List.of("debit int, credit int", "debit int, credit int", columns)) {
-                server.executeScript(creation.formatted(definition));
+                server.executeScript(
+                        "DROP TABLE IF EXISTS legs; CREATE TABLE legs (%s); INSERT INTO legs (debit, credit) VALUES (1, 2)"
+                                .formatted(definition));
                 ResultSet result = select.executeQuery();
 
                 assertThat(result.next()).isTrue();
