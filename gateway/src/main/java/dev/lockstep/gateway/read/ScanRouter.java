@@ -51,7 +51,7 @@ public final class ScanRouter {
         CompletableFuture<ScanResult> result = position != null
                 ? workers.continueScan(position)
                 : workers.startScan(request, findPartitionHash(snapshot.catalog(), request));
-        return result.thenApply(ScanRouter::checkNotFailed).exceptionally(failure -> {
+        return result.thenApply(pages -> checkNotFailed(pages, snapshot)).exceptionally(failure -> {
             LockstepException cause = LockstepException.from(failure);
             throw cause.getCode() == ErrorCode.TIMESTAMP_COMPACTED && !snapshot.isAsOf()
                     ? new LockstepException(
@@ -60,12 +60,13 @@ public final class ScanRouter {
         });
     }
 
-    /** A replay may have failed a view at a timestamp that was first published with its rows. */
-    private static ScanResult checkNotFailed(ScanResult result) {
+    /** A replay may have failed a view at a timestamp that was first published with its rows; a retry reads a later one. */
+    private static ScanResult checkNotFailed(ScanResult result, Snapshot snapshot) {
         for (ReadPage page : result.pages()) {
             for (ViewError error : page.errors()) {
                 if (error.failure() != null) {
-                    throw new LockstepException(error.code(), error.getMessage());
+                    throw new LockstepException(
+                            snapshot.isAsOf() ? error.code() : ErrorCode.UNAVAILABLE, error.getMessage());
                 }
             }
         }
