@@ -49,3 +49,17 @@ chosen from measured time. Each source starts with 64 rows, because the cheap di
   keyed table. Chunks are now divided by row hash.
 - `rank()` and `string_agg` recomputed their partition at every step. Fewer rows per step only make that slower, so they defer their
   output. A cursor by row hash would evaluate the whole partition at each step, so the cursor is an index in the sorted rows.
+
+## Results
+
+Single runs on a heavily loaded 32-core machine, with two workers of 2 threads and 1 GB heaps, beside a writer of 50 transactions/s and its
+subscriber.
+
+| Input | Outcome | The subscriber's p99 |
+|---|---|---|
+| Backfill of 1,000,000 rows against 1,000 `LIKE` patterns, keyed and keyless | `DROP` returns in 160 and 150 ms, with the start of `psql` | 192 and 147 ms |
+| The 1,000 patterns inserted under the running view | Suspended | 640 ms |
+| Backfill of `string_agg` over 1,000,000 rows | Built in 5.6 s | 266 ms |
+| Backfill of `rank()` over 2,000,000 rows | Built in 22 s | 427 ms |
+| Inserts at the front of that ranking | Suspended at the third timestamp | 9.5 s |
+| One dimension row under 10,000,000 joined rows | Right | 9.8 s |

@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -75,10 +76,11 @@ public final class ViewMonitor {
     }
 
     private void selectViews(Catalog catalog, Map<Integer, ViewUsage> usage) {
-        Map<Integer, Long> recentNanos = Maps.transformEntries(
-                usage,
-                (viewId, total) -> total.cpuNanos()
-                        - previousUsage.getOrDefault(viewId, ViewUsage.NONE).cpuNanos());
+        Map<Integer, Long> recentNanos = new HashMap<>();
+        usage.forEach((viewId, total) -> recentNanos.put(
+                viewId,
+                total.cpuNanos()
+                        - previousUsage.getOrDefault(viewId, ViewUsage.NONE).cpuNanos()));
         Stream<Integer> runningIds = usage.keySet().stream()
                 .filter(viewId -> !reasonsByView.containsKey(viewId))
                 .collect(Comparators.greatest(
