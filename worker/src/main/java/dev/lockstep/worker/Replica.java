@@ -104,7 +104,8 @@ final class Replica implements ReplicaSupervisor.Listener {
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
         threads = context.createThreads(layout, groupIndex, supervisor, this::close);
         supervisor.updateTopology(topology);
-        exchange = new Exchange(messenger, layout, groupIndex, start, configuration.exchangeRetentionBytes());
+        exchange = new Exchange(
+                messenger, context.exchangeSpool(), layout, groupIndex, start, configuration.exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
         records.setCatalogListener(supervisor::addCatalogChange);
         viewMonitor = new ViewMonitor(environment, threads);
@@ -174,6 +175,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 Math.min(completedTimestamp - startTimestamp, StateStore.HISTORY_MILLIS),
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
+                isLoading() ? startTimestamp : 0,
                 checkpointer.isWriting(),
                 supervisor.getSemantics(),
                 hasOtherSemantics,
@@ -208,7 +210,10 @@ final class Replica implements ReplicaSupervisor.Listener {
             return;
         }
         publisher.expireLeases();
-        boolean hasLostBlob = blobs.hasFailingRead() && topology.checkpoint().timestamp() > getOldestNeededTimestamp();
+        // A lease expires if the coordinator does not hear from this worker, and a newer checkpoint then releases its
+        // blobs.
+        boolean hasLostBlob = blobs.hasFailingRead()
+                && topology.checkpoint().timestamp() > (isLoading() ? startTimestamp : completedTimestamp);
         if (!exchange.repair() || !records.repair() || hasLostBlob) {
             LOGGER.warn(
                     "The input or exchange messages of group={} after timestamp={} are gone; waiting for a newer checkpoint",
@@ -226,6 +231,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             phase = Phase.STALE;
             blobs.close();
             records.close();
+            exchange.discardMessages();
             checkpointer.close();
             threads.forEach(thread -> thread.close(context.idleExecutors()::add));
         }
@@ -236,11 +242,11 @@ final class Replica implements ReplicaSupervisor.Listener {
         threads.forEach(ShardThread::freeState);
     }
 
-    /** Returns the timestamp that this replica still reads blobs for; a newer checkpoint may have released them. */
-    private long getOldestNeededTimestamp() {
-        boolean isLoading =
-                threads.stream().anyMatch(thread -> !thread.getLoadCompletion().isDone());
-        return isLoading ? startTimestamp : completedTimestamp;
+    /** Returns whether this replica still reads the checkpoint at {@link #startTimestamp}. */
+    private boolean isLoading() {
+        return phase == Phase.RESTORING
+                || threads.stream()
+                        .anyMatch(thread -> !thread.getLoadCompletion().isDone());
     }
 
     private void finishRestore(RestoredState state) {
@@ -255,6 +261,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     /** No client waits for a pending layout, so it waits for its slowest replica, which could not catch up otherwise. */
     private void configureExchange() {
+        exchange.setCheckpointTimestamp(topology.checkpoint().timestamp());
         exchange.setAcknowledgmentListener(layout.equals(topology.pending()) ? this::startNextStep : null);
     }
 

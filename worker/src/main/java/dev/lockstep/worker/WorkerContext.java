@@ -5,6 +5,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.exchange.ExchangeSpool;
 import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.shard.ReplicaSupervisor;
@@ -26,6 +27,7 @@ record WorkerContext(
         CoordinatorClient coordinator,
         ReplicaCaller caller,
         HistoryFilter historyFilter,
+        ExchangeSpool exchangeSpool,
         WorkerConfiguration configuration,
         Deque<Executor> idleExecutors) {
     Environment getEnvironment() {

@@ -13,6 +13,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
+import dev.lockstep.worker.exchange.ExchangeSpool;
 import dev.lockstep.worker.exchange.ExchangeStatus;
 import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.history.HistoryPage;
@@ -67,6 +68,7 @@ public final class WorkerNode {
                 new CoordinatorClient(messenger, sequencers),
                 new ReplicaCaller(messenger),
                 new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
+                new ExchangeSpool(messenger.getEnvironment()),
                 configuration,
                 new ArrayDeque<>());
         this.replays = new ReplayService(
@@ -234,6 +236,7 @@ public final class WorkerNode {
                 budget,
                 account -> MemoryStatus.measureBudget(account).getHeadroomBytes());
         metrics.gauge("lockstep.worker.operator.heap.bytes", budget.getHeap(), HeapBudget::getUsedBytes);
+        metrics.gauge("lockstep.worker.exchange.spooled.bytes", context.exchangeSpool(), ExchangeSpool::getStoredBytes);
         metrics.gauge("lockstep.worker.state.spilled.bytes", budget, MemoryBudget::getSpilledBytes);
     }
 }

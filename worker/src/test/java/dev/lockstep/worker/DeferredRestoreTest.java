@@ -9,6 +9,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +31,7 @@ class DeferredRestoreTest {
         insertNotes();
         // One delete per timestamp across a checkpoint, so that the first replayed step has one.
         for (long index = 0; index < 30 * DELETED_COUNT; index++) {
-            Expression predicate = Calls.bind(
-                    ScalarFunction.EQUAL,
-                    new Expression.ColumnReference(1, DataType.BIGINT),
-                    new Expression.Literal(index / 30 * 2 + 1, DataType.BIGINT));
-            cluster.getClient()
-                    .submitChanges((catalog, builder) -> builder.addChange(
-                            ChangeShape.forDeleteWhere(catalog.getTable("notes").definition(), predicate)));
+            deleteNotes(1, index / 30 * 2 + 1);
             cluster.simulation.runFor(Duration.ofMillis(50));
         }
 
@@ -46,6 +41,32 @@ class DeferredRestoreTest {
                 .containsOnlyKeys(List.of(0L, NOTE_COUNT / 2), List.of(1L, NOTE_COUNT / 2 - DELETED_COUNT));
         assertThat(scanPairs("notes")).hasSize((int) (NOTE_COUNT - DELETED_COUNT));
         cluster.verifyResults();
+    }
+
+    @Test
+    void retainsDeferredPartsThatNewerCheckpointsReplace() {
+        cluster.runForSeconds(6);
+        insertNotes();
+        cluster.runForSeconds(6);
+        SimulatedNode restarted = cluster.getReplicas(0).getLast();
+        restarted.setComputeDelay(Duration.ofSeconds(10));
+        cluster.restartWorker(restarted, TestCluster.WORKER);
+        cluster.runForSeconds(3);
+        deleteNotes(0, 0);
+        deleteNotes(0, 1);
+
+        assertThat(cluster.observePhases(restarted, Duration.ofSeconds(120)))
+                .containsExactly(Phase.RESTORING, Phase.RUNNING);
+    }
+
+    private void deleteNotes(int column, long value) {
+        Expression predicate = Calls.bind(
+                ScalarFunction.EQUAL,
+                new Expression.ColumnReference(column, DataType.BIGINT),
+                new Expression.Literal(value, DataType.BIGINT));
+        cluster.getClient()
+                .submitChanges((catalog, builder) -> builder.addChange(
+                        ChangeShape.forDeleteWhere(catalog.getTable("notes").definition(), predicate)));
     }
 
     private void insertNotes() {

@@ -20,6 +20,7 @@ import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import dev.lockstep.worker.coordinator.WorkerCoordinator;
 import dev.lockstep.worker.status.ReplicaStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,6 +126,25 @@ final class TestCluster implements AutoCloseable {
         return processes.get(node.getAddress()).getStatus().replicas().stream()
                 .map(ReplicaStatus::generation)
                 .toList();
+    }
+
+    /** Runs for {@code duration}, and returns the phases of the replicas of {@code node}, with one entry for each restore. */
+    List<ReplicaStatus.Phase> observePhases(SimulatedNode node, Duration duration) {
+        List<ReplicaStatus.Phase> phases = new ArrayList<>();
+        long lastTimestamp = 0;
+        for (long elapsedMillis = 0; elapsedMillis < duration.toMillis(); elapsedMillis += 10) {
+            for (ReplicaStatus replica :
+                    processes.get(node.getAddress()).getStatus().replicas()) {
+                boolean isNewRestore = replica.phase() == ReplicaStatus.Phase.RESTORING
+                        && replica.completedTimestamp() != lastTimestamp;
+                if (phases.isEmpty() || phases.getLast() != replica.phase() || isNewRestore) {
+                    phases.add(replica.phase());
+                }
+                lastTimestamp = replica.completedTimestamp();
+            }
+            simulation.runFor(Duration.ofMillis(10));
+        }
+        return phases;
     }
 
     WorkerClusterStatus getStatus() {

@@ -1,6 +1,7 @@
 package dev.lockstep.worker.coordinator;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
@@ -47,12 +48,16 @@ final class CheckpointRetention {
     }
 
     /**
-     * Returns the blobs that {@code added} and {@code bases} need.
+     * Returns the blobs that {@code added}, {@code bases} and the checkpoints at {@code leasedTimestamps} need.
      *
      * @param liveBlobs the blobs that are retained while {@code previous} is the newest checkpoint
      */
     Set<BlobId> selectBlobs(
-            Checkpoint previous, List<BlobId> liveBlobs, CompleteCheckpoint added, List<Checkpoint> bases) {
+            Checkpoint previous,
+            List<BlobId> liveBlobs,
+            CompleteCheckpoint added,
+            List<Checkpoint> bases,
+            RangeSet<Long> leasedTimestamps) {
         if (previous.timestamp() != checkpointTimestamp) {
             lifetimes.clear();
         }
@@ -62,7 +67,8 @@ final class CheckpointRetention {
         added.blobs().forEach(blob -> lifetimes.merge(blob, Range.singleton(checkpointTimestamp), Range::span));
         Set<BlobId> selected = new LinkedHashSet<>(added.blobs());
         lifetimes.forEach((blob, lifetime) -> {
-            if (bases.stream().anyMatch(base -> lifetime.contains(base.timestamp()))) {
+            if (leasedTimestamps.intersects(lifetime)
+                    || bases.stream().anyMatch(base -> lifetime.contains(base.timestamp()))) {
                 selected.add(blob);
             }
         });

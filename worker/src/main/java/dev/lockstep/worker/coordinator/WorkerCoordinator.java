@@ -17,8 +17,6 @@ import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.status.Heartbeats;
-import dev.lockstep.worker.status.ReplicaStatus;
-import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Checkpoint;
@@ -336,14 +334,10 @@ public final class WorkerCoordinator {
     private void commitCheckpoint(Layout serving, CompleteCheckpoint complete) {
         WorkerState state = sequencer.getWorkerState();
         List<Checkpoint> bases = CheckpointRetention.advanceBases(replayBases, complete.checkpoint());
-        Set<BlobId> liveBlobs = retention.selectBlobs(topology.checkpoint(), state.liveBlobs(), complete, bases);
-        if (health.getReplicas(serving).anyMatch(replica -> replica.phase() == Phase.RESTORING)) {
-            liveBlobs.addAll(state.liveBlobs());
-        }
-        long replayFloor = health.getReplicas(serving)
-                .filter(replica -> replica.phase() != Phase.STALE)
-                .mapToLong(ReplicaStatus::completedTimestamp)
-                .reduce(bases.getFirst().timestamp(), Math::min);
+        ReplicaLeases leases = ReplicaLeases.collectLeases(serving, health);
+        Set<BlobId> liveBlobs = retention.selectBlobs(
+                topology.checkpoint(), state.liveBlobs(), complete, bases, leases.checkpointTimestamps());
+        long replayFloor = Math.min(bases.getFirst().timestamp(), leases.inputTimestamp());
         Topology next = topology.withCheckpoint(complete.checkpoint(), complete.loggedFailureId());
         commitState(
                 next,

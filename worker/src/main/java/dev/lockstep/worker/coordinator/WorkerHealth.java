@@ -42,7 +42,7 @@ final class WorkerHealth {
     private final CoordinatorConfiguration configuration;
     private final HeartbeatTable heartbeats;
     private final Map<Address, WorkerStatus> responsiveWorkers = new TreeMap<>();
-    private final Set<Address> recentWorkers = new HashSet<>();
+    private final Map<Address, WorkerStatus> recentWorkers = new HashMap<>();
     private final Map<Address, LagEpisode> lagEpisodes = new HashMap<>();
     private final Map<Address, Long> quarantineExpiryMillis = new HashMap<>();
     private long observedSinceMillis;
@@ -78,7 +78,7 @@ final class WorkerHealth {
         // Relayed heartbeats take several intervals to arrive, and more to find a path around a silent relay.
         failureTimeoutMillis = Math.max(configuration.failureTimeout().toMillis(), 2 * responsiveAgeMillis);
         for (Heartbeats.Entry entry : heartbeats.retainRecent(failureTimeoutMillis)) {
-            recentWorkers.add(entry.status().address());
+            recentWorkers.put(entry.status().address(), entry.status());
             if (entry.ageMillis() <= responsiveAgeMillis) {
                 responsiveWorkers.put(entry.status().address(), entry.status());
             }
@@ -145,8 +145,20 @@ final class WorkerHealth {
                 .orElse(0);
     }
 
+    /** Returns the last status of a replica whose worker may be unresponsive, but is not dead. */
+    @Nullable
+    ReplicaStatus findRecentReplica(Layout layout, Address worker) {
+        WorkerStatus status = recentWorkers.get(worker);
+        return status == null ? null : status.findReplica(layout.generation());
+    }
+
+    /** Returns whether this node has no heartbeat of {@code worker}, and has not led for long enough to count it as dead. */
+    boolean isUnobserved(Address worker) {
+        return !recentWorkers.containsKey(worker) && !isDead(worker);
+    }
+
     boolean isDead(Address worker) {
-        return !recentWorkers.contains(worker) && lastRefreshMillis - observedSinceMillis > failureTimeoutMillis;
+        return !recentWorkers.containsKey(worker) && lastRefreshMillis - observedSinceMillis > failureTimeoutMillis;
     }
 
     boolean isStraggler(Address worker) {

@@ -55,11 +55,18 @@ public final class Exchange {
     private @Nullable Round lastRequestedRound;
     private Round lastFinishedRound;
     private long completedTimestamp;
+    private long checkpointTimestamp;
     private int idleTickCount;
     private @Nullable Runnable acknowledgmentListener;
 
-    /** Starts after {@code startTimestamp}, and retains up to {@code retentionBytes} for replicas that lag. */
-    public Exchange(Messenger messenger, Layout layout, int groupIndex, long startTimestamp, long retentionBytes) {
+    /** Starts after {@code startTimestamp}. It retains up to {@code retentionBytes} of heap for replicas that lag, and more in {@code spool}. */
+    public Exchange(
+            Messenger messenger,
+            ExchangeSpool spool,
+            Layout layout,
+            int groupIndex,
+            long startTimestamp,
+            long retentionBytes) {
         this.messenger = messenger;
         this.generation = layout.generation();
         this.groupIndex = groupIndex;
@@ -76,7 +83,8 @@ public final class Exchange {
         for (int neighbor : neighbors) {
             links.put(
                     neighbor,
-                    new NeighborLink(messenger, neighbor, startTimestamp, TOTAL_WINDOW_BYTES / neighbors.size()));
+                    new NeighborLink(
+                            messenger, spool, neighbor, startTimestamp, TOTAL_WINDOW_BYTES / neighbors.size()));
         }
         updateLayout(layout);
         links.values().forEach(link -> sendStatus(link, link.getReplicas(), true, null));
@@ -85,6 +93,17 @@ public final class Exchange {
     /** Returns whether this group has all shards, so that {@link #exchangeStage} may be skipped. Thread-safe. */
     public boolean isLocal() {
         return links.isEmpty();
+    }
+
+    /** Sets the timestamp of the newest checkpoint, after which a restarted neighbor needs the messages. */
+    public void setCheckpointTimestamp(long timestamp) {
+        checkpointTimestamp = timestamp;
+        links.values().forEach(link -> link.discardUnleasedBatches(timestamp));
+    }
+
+    /** Discards all retained messages, and deletes their files. */
+    public void discardMessages() {
+        links.values().forEach(link -> link.discardThrough(Long.MAX_VALUE));
     }
 
     public void updateLayout(Layout layout) {
@@ -114,7 +133,7 @@ public final class Exchange {
         while (acknowledgmentListener == null && getRetainedBytes() > retentionBytes) {
             NeighborLink largest =
                     Collections.max(links.values(), Comparator.comparingLong(NeighborLink::getRetainedBytes));
-            if (!largest.discardOldestTimestamp(timestamp)) {
+            if (!largest.evictOldestMessages(timestamp, checkpointTimestamp)) {
                 break;
             }
         }

@@ -9,14 +9,20 @@ import dev.lockstep.transport.rpc.Messenger.EncodedMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The messages for one neighbor group, with a go-back-N sliding window for each of its replicas.
  *
  * <p>A message is retained until every replica has completed its timestamp. The same window therefore repairs a lost
  * message, feeds a replica that is catching up at its own pace, and limits what a paused replica is sent.
+ *
+ * <p>The messages after the newest checkpoint, and those that a live replica needs, are leased: when the heap's share is
+ * exhausted, the oldest move to the disk instead of being discarded.
  */
 final class NeighborLink {
     private static final int WINDOW_MESSAGE_COUNT = 256;
@@ -25,35 +31,46 @@ final class NeighborLink {
     /** A replica that has not answered for this long is not expected to supply missing messages. */
     private static final long SILENCE_MILLIS = 2_000;
 
-    /** A retained message; {@code sequence} and {@code offsetBytes} count what this link queued before it. */
-    private record Entry(EncodedMessage message, long sequence, long offsetBytes) {}
+    /** The lease of a replica ends after this much silence. */
+    private static final long LEASE_MILLIS = 10_000;
+
+    private static final long SPOOLED_BATCH_BYTES = 4 << 20;
 
     private static final class Peer {
         final Address address;
         long completedTimestamp;
         long retainedAfterTimestamp;
         long statusMillis;
+        long leaseRenewalMillis;
         Round lastSentRound;
 
         Peer(Address address, long completedTimestamp, long nowMillis) {
             this.address = address;
             this.completedTimestamp = completedTimestamp;
             this.statusMillis = nowMillis;
+            this.leaseRenewalMillis = nowMillis;
             this.lastSentRound = Round.getEndOf(completedTimestamp);
         }
     }
 
     private final Messenger messenger;
+    private final ExchangeSpool spool;
     private final int groupIndex;
     private final long windowBytes;
-    private final TreeMap<Round, Entry> entries = new TreeMap<>();
+    private final TreeMap<Round, RetainedMessage> entries = new TreeMap<>();
     private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+    /** The messages that precede {@link #entries}, by the last timestamp of each batch. */
+    private final TreeMap<Long, SpooledBatch> spooledBatches = new TreeMap<>();
+
+    private final Set<Long> loadedBatchTimestamps = new TreeSet<>();
     private long retainedAfterTimestamp;
     private long nextSequence;
     private long nextOffsetBytes;
 
-    NeighborLink(Messenger messenger, int groupIndex, long startTimestamp, long windowBytes) {
+    NeighborLink(Messenger messenger, ExchangeSpool spool, int groupIndex, long startTimestamp, long windowBytes) {
         this.messenger = messenger;
+        this.spool = spool;
         this.groupIndex = groupIndex;
         this.retainedAfterTimestamp = startTimestamp;
         this.windowBytes = windowBytes;
@@ -86,12 +103,15 @@ final class NeighborLink {
         return retainedAfterTimestamp;
     }
 
+    /** Returns the size of the messages that are not on the disk. */
     long getRetainedBytes() {
-        return entries.isEmpty() ? 0 : nextOffsetBytes - entries.firstEntry().getValue().offsetBytes;
+        return entries.isEmpty()
+                ? 0
+                : nextOffsetBytes - entries.firstEntry().getValue().offsetBytes();
     }
 
     void queueMessage(Round round, EncodedMessage message) {
-        entries.put(round, new Entry(message, nextSequence++, nextOffsetBytes));
+        entries.put(round, new RetainedMessage(message, nextSequence++, nextOffsetBytes));
         nextOffsetBytes += message.bytes().length + ENTRY_OVERHEAD_BYTES;
         sendAndTrim();
     }
@@ -102,6 +122,7 @@ final class NeighborLink {
         if (peer == null) {
             return;
         }
+        peer.leaseRenewalMillis = getNowMillis();
         peer.lastSentRound = Comparators.max(peer.lastSentRound, message.round().getPrevious());
         if (message.completedTimestamp() > peer.completedTimestamp) {
             peer.completedTimestamp = message.completedTimestamp();
@@ -115,6 +136,7 @@ final class NeighborLink {
             return;
         }
         peer.statusMillis = getNowMillis();
+        peer.leaseRenewalMillis = peer.statusMillis;
         peer.retainedAfterTimestamp = status.retainedAfterTimestamp();
         if (status.completedTimestamp() < peer.completedTimestamp) {
             peer.lastSentRound = Round.getEndOf(status.completedTimestamp());
@@ -139,12 +161,52 @@ final class NeighborLink {
         return !entries.isEmpty() && entries.firstKey().timestamp() < timestamp;
     }
 
-    /** Discards the oldest timestamp if it is below {@code limitTimestamp}, and returns whether it did. */
-    boolean discardOldestTimestamp(long limitTimestamp) {
+    /** Frees the heap of the oldest messages if they precede {@code limitTimestamp}, and returns whether it did. */
+    boolean evictOldestMessages(long limitTimestamp, long checkpointTimestamp) {
         if (!retainsMessagesBefore(limitTimestamp)) {
             return false;
         }
-        discardThrough(entries.firstKey().timestamp());
+        long oldestTimestamp = entries.firstKey().timestamp();
+        if (oldestTimestamp <= getLeasedAfterTimestamp(checkpointTimestamp) || !trySpoolBatch(limitTimestamp)) {
+            discardThrough(oldestTimestamp);
+        }
+        return true;
+    }
+
+    /** Deletes the batches on the disk that are no longer leased. */
+    void discardUnleasedBatches(long checkpointTimestamp) {
+        Long timestamp = spooledBatches.floorKey(getLeasedAfterTimestamp(checkpointTimestamp));
+        if (timestamp != null) {
+            discardThrough(timestamp);
+        }
+    }
+
+    private long getLeasedAfterTimestamp(long checkpointTimestamp) {
+        return peers.values().stream()
+                .filter(peer -> getNowMillis() - peer.leaseRenewalMillis < LEASE_MILLIS)
+                .mapToLong(peer -> peer.completedTimestamp)
+                .filter(timestamp -> timestamp >= retainedAfterTimestamp)
+                .reduce(checkpointTimestamp, Math::min);
+    }
+
+    /** Moves the oldest timestamps below {@code limitTimestamp} to the disk, and returns false if that has no room. */
+    private boolean trySpoolBatch(long limitTimestamp) {
+        long lastTimestamp = entries.firstKey().timestamp();
+        long sizeBytes = 0;
+        for (Map.Entry<Round, RetainedMessage> entry : entries.entrySet()) {
+            long timestamp = entry.getKey().timestamp();
+            if (timestamp > lastTimestamp && (timestamp >= limitTimestamp || sizeBytes >= SPOOLED_BATCH_BYTES)) {
+                break;
+            }
+            lastTimestamp = timestamp;
+            sizeBytes += entry.getValue().message().bytes().length;
+        }
+        if (!spool.hasRoom(sizeBytes)) {
+            return false;
+        }
+        Map<Round, RetainedMessage> messages = entries.headMap(Round.getEndOf(lastTimestamp));
+        spooledBatches.put(lastTimestamp, new SpooledBatch(spool, messages));
+        messages.clear();
         return true;
     }
 
@@ -156,30 +218,65 @@ final class NeighborLink {
             acknowledgedTimestamp = Math.min(acknowledgedTimestamp, peer.completedTimestamp);
         }
         discardThrough(acknowledgedTimestamp);
+        loadedBatchTimestamps.removeIf(this::tryUnloadBatch);
+    }
+
+    /** Frees the heap of the batch that ends at {@code lastTimestamp}, and returns false if a replica is reading it. */
+    private boolean tryUnloadBatch(Long lastTimestamp) {
+        if (peers.values().stream()
+                .anyMatch(peer -> lastTimestamp.equals(spooledBatches.higherKey(peer.completedTimestamp)))) {
+            return false;
+        }
+        Optional.ofNullable(spooledBatches.get(lastTimestamp)).ifPresent(SpooledBatch::unloadMessages);
+        return true;
+    }
+
+    /** Returns consecutive messages that include those directly after {@code timestamp}, or none while the disk is read. */
+    private NavigableMap<Round, RetainedMessage> loadMessagesAfter(long timestamp) {
+        Map.Entry<Long, SpooledBatch> batch = spooledBatches.higherEntry(timestamp);
+        if (batch == null) {
+            return entries;
+        }
+        return batch.getValue()
+                .loadMessages(
+                        () -> {
+                            loadedBatchTimestamps.add(batch.getKey());
+                            sendAndTrim();
+                        },
+                        () -> discardThrough(batch.getKey()));
     }
 
     private void sendWindow(Peer peer) {
-        Map.Entry<Round, Entry> first = entries.higherEntry(Round.getEndOf(peer.completedTimestamp));
-        if (first == null || peer.completedTimestamp < retainedAfterTimestamp) {
+        if (peer.completedTimestamp < retainedAfterTimestamp) {
             return;
         }
-        Map.Entry<Round, Entry> next =
-                peer.lastSentRound.compareTo(first.getKey()) < 0 ? first : entries.higherEntry(peer.lastSentRound);
+        NavigableMap<Round, RetainedMessage> messages = loadMessagesAfter(peer.completedTimestamp);
+        Map.Entry<Round, RetainedMessage> first = messages.higherEntry(Round.getEndOf(peer.completedTimestamp));
+        if (first == null) {
+            return;
+        }
+        Map.Entry<Round, RetainedMessage> next =
+                peer.lastSentRound.compareTo(first.getKey()) < 0 ? first : messages.higherEntry(peer.lastSentRound);
         while (next != null && isInWindow(first, next) && getQueuedBytes(peer) < Network.MAX_QUEUED_BYTES / 2) {
-            messenger.send(peer.address, next.getValue().message);
+            messenger.send(peer.address, next.getValue().message());
             peer.lastSentRound = next.getKey();
-            next = entries.higherEntry(peer.lastSentRound);
+            next = messages.higherEntry(peer.lastSentRound);
         }
     }
 
     /** The whole of the oldest unacknowledged timestamp is in the window, as only timestamps are acknowledged. */
-    private boolean isInWindow(Map.Entry<Round, Entry> first, Map.Entry<Round, Entry> next) {
+    private boolean isInWindow(Map.Entry<Round, RetainedMessage> first, Map.Entry<Round, RetainedMessage> next) {
         return next.getKey().timestamp() == first.getKey().timestamp()
-                || (next.getValue().offsetBytes - first.getValue().offsetBytes < windowBytes
-                        && next.getValue().sequence - first.getValue().sequence < WINDOW_MESSAGE_COUNT);
+                || (next.getValue().offsetBytes() - first.getValue().offsetBytes() < windowBytes
+                        && next.getValue().sequence() - first.getValue().sequence() < WINDOW_MESSAGE_COUNT);
     }
 
-    private void discardThrough(long timestamp) {
+    /** Discards the messages up to {@code timestamp}, except those in a batch with later ones. */
+    void discardThrough(long timestamp) {
+        while (!spooledBatches.isEmpty() && spooledBatches.firstKey() <= timestamp) {
+            retainedAfterTimestamp = spooledBatches.firstKey();
+            spooledBatches.pollFirstEntry().getValue().deleteFile();
+        }
         while (!entries.isEmpty() && entries.firstKey().timestamp() <= timestamp) {
             retainedAfterTimestamp = entries.pollFirstEntry().getKey().timestamp();
         }

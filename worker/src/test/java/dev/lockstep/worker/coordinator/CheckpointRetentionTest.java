@@ -2,6 +2,9 @@ package dev.lockstep.worker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.topology.Checkpoint;
@@ -12,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class CheckpointRetentionTest {
     private static final BlobId SHARED_BLOB = new BlobId(0, 0);
 
+    private final RangeSet<Long> leasedTimestamps = TreeRangeSet.create();
     private CheckpointRetention retention = new CheckpointRetention();
     private Checkpoint newest = Checkpoint.INITIAL;
     private List<Checkpoint> bases = List.of(Checkpoint.INITIAL);
@@ -37,13 +41,25 @@ class CheckpointRetentionTest {
         assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(240), createBlob(320));
     }
 
+    @Test
+    void keepsLeasedCheckpointUntilItsLeaseEnds() {
+        commitCheckpointsThrough(100);
+        leasedTimestamps.add(Range.singleton(100_000L));
+        commitCheckpointsThrough(320);
+        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(100), createBlob(240), createBlob(320));
+
+        leasedTimestamps.clear();
+        commitCheckpointsThrough(340);
+        assertThat(liveBlobs).doesNotContain(createBlob(100));
+    }
+
     private void commitCheckpointsThrough(int lastSecond) {
         for (long second = newest.timestamp() / 1_000 + 20; second <= lastSecond; second += 20) {
             Checkpoint added = new Checkpoint(second * 1_000, 1, List.of());
             CompleteCheckpoint complete =
                     new CompleteCheckpoint(added, List.of(SHARED_BLOB, createBlob(second)), 0, true);
             bases = CheckpointRetention.advanceBases(bases, added);
-            liveBlobs = List.copyOf(retention.selectBlobs(newest, liveBlobs, complete, bases));
+            liveBlobs = List.copyOf(retention.selectBlobs(newest, liveBlobs, complete, bases, leasedTimestamps));
             newest = added;
         }
     }

@@ -56,6 +56,7 @@ class CheckpointSchedulerTest {
                 0,
                 0,
                 0,
+                0,
                 false,
                 SemanticsVersion.CURRENT,
                 false,

@@ -1,0 +1,42 @@
+package dev.lockstep.worker.coordinator;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.lockstep.transport.Address;
+import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
+import dev.lockstep.worker.topology.Layout;
+
+/**
+ * What the replicas still read, and a new checkpoint therefore does not release. Each heartbeat renews a replica's lease,
+ * which ends when its worker counts as dead.
+ *
+ * @param checkpointTimestamps the checkpoints whose blobs are retained
+ * @param inputTimestamp the records and the input after this timestamp are retained
+ */
+record ReplicaLeases(RangeSet<Long> checkpointTimestamps, long inputTimestamp) {
+    /** A straggler loses its lease at this lag, because the sequencers refuse input once they retain too many records. */
+    private static final long MAX_STRAGGLER_LAG_MILLIS = 600_000;
+
+    /** A worker that this leader has not heard from yet may need anything. */
+    static ReplicaLeases collectLeases(Layout serving, WorkerHealth health) {
+        RangeSet<Long> checkpointTimestamps = TreeRangeSet.create();
+        long inputTimestamp = Long.MAX_VALUE;
+        for (Address worker : serving.getWorkers()) {
+            ReplicaStatus replica = health.findRecentReplica(serving, worker);
+            if (health.isUnobserved(worker)) {
+                checkpointTimestamps.add(Range.all());
+                inputTimestamp = 0;
+            } else if (replica != null
+                    && replica.phase() != Phase.STALE
+                    && !(health.isStraggler(worker) && replica.lagMillis() > MAX_STRAGGLER_LAG_MILLIS)) {
+                inputTimestamp = Math.min(inputTimestamp, replica.completedTimestamp());
+                if (replica.loadingTimestamp() > 0) {
+                    checkpointTimestamps.add(Range.singleton(replica.loadingTimestamp()));
+                }
+            }
+        }
+        return new ReplicaLeases(checkpointTimestamps, inputTimestamp);
+    }
+}

@@ -1,0 +1,6 @@
+package dev.lockstep.worker.exchange;
+
+import dev.lockstep.transport.rpc.Messenger.EncodedMessage;
+
+/** An unacknowledged message; {@code sequence} and {@code offsetBytes} count what its link queued before it. */
+record RetainedMessage(EncodedMessage message, long sequence, long offsetBytes) {}
