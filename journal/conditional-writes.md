@@ -38,7 +38,7 @@ table for `AS OF` cannot vote, and reads the same history.
   replica catches up.
 - On 4 cores it is slower. It was not profiled; the guess is more timestamps and more code for cold JVMs to compile.
 - One connection was expected to gain most, and did not in a run of 5 s (44 against 48). That is unexplained.
-- After these runs, a transaction's first write got a quorum read of the catalog, because it could bind to a table that was already dropped.
+- After these runs, writes got a [lease on the catalog](catalog-lease.md), because they could bind to a table that was already dropped.
 
 ## Expensive expressions
 

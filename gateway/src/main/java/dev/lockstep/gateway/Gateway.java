@@ -166,6 +166,16 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Catalog> fetchWriteCatalog() {
+        return catalogs.getLease().acquireLease().thenApply(_ -> catalogs.getCatalog());
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitWriteCatalogs() {
+        return catalogs.getLease().awaitStaleLeases();
+    }
+
+    @Override
     public CompletableFuture<Void> changeCatalog(Catalog catalog) {
         return EventLoopCalls.callOnEventLoop(
                 environment,

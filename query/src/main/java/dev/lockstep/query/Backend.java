@@ -18,6 +18,16 @@ public interface Backend {
     /** Returns a catalog with every change that was committed before this call. */
     CompletableFuture<Catalog> fetchCatalog();
 
+    /** Returns a catalog with every acknowledged change that {@linkplain Catalog#restrictsWritesOf restricts writes}. */
+    default CompletableFuture<Catalog> fetchWriteCatalog() {
+        return fetchCatalog();
+    }
+
+    /** Completes once {@link #fetchWriteCatalog} on every gateway reflects the DDL that this backend has committed. */
+    default CompletableFuture<Void> awaitWriteCatalogs() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /**
      * Commits catalog if the current version is the one before it, and fails with CATALOG_CONFLICT otherwise.
      * Completes when the catalog is active, that is, once its new views have backfilled.

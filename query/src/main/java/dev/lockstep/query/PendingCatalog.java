@@ -94,7 +94,9 @@ final class PendingCatalog {
             DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
             waiter.checkCanceled();
             try {
-                return committer.apply(next);
+                T result = committer.apply(next);
+                waiter.awaitCommit(backend.awaitWriteCatalogs());
+                return result;
             } catch (LockstepException failure) {
                 if (failure.getCode() != ErrorCode.CATALOG_CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
                     throw failure;

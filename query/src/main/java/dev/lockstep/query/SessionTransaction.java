@@ -48,7 +48,7 @@ final class SessionTransaction {
     /** Updates the cached catalog before the first write is bound, since another gateway may have recreated its table. */
     void refreshCatalog(ParsedStatement statement) {
         if (firstWriteCatalog == null && pendingCatalog == null && statement.isWrite()) {
-            firstWriteCatalog = waiter.await(backend.fetchCatalog());
+            firstWriteCatalog = waiter.await(backend.fetchWriteCatalog());
         }
     }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest catalog that this gateway knows, and its predecessors back to the published timestamp. Confined to the event loop,
- * except for {@link #getCatalog}.
+ * except for {@link #getCatalog} and {@link #getLease}.
  */
 public final class CatalogCache {
     private static final int MAX_VERSION_COUNT = 256;
@@ -34,6 +34,7 @@ public final class CatalogCache {
     private final Executor decoder;
     private final Consumer<Catalog> listener;
     private final Scheduler scheduler;
+    private final CatalogLease lease;
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable CompletableFuture<Void> load;
 
@@ -43,6 +44,12 @@ public final class CatalogCache {
         this.scheduler = environment.getScheduler();
         this.decoder = environment.createComputeExecutor("catalog");
         this.listener = listener;
+        this.lease = new CatalogLease(
+                environment, () -> EventLoopCalls.callOnEventLoop(environment, this::acquireStrictSnapshot));
+    }
+
+    public CatalogLease getLease() {
+        return lease;
     }
 
     public Catalog getCatalog() {
@@ -100,12 +107,13 @@ public final class CatalogCache {
         if (base.getVersion() != next.getVersion() - 1) {
             return CompletableFuture.failedFuture(commit.createConflictError());
         }
+        boolean restrictsWrites = next.restrictsWritesOf(base);
         return CompletableFuture.supplyAsync(() -> CatalogCodec.encodeDifference(base, next), decoder)
                 .thenComposeAsync(
                         bytes -> sequencer.compareAndSetCatalog(
                                 base.getVersion(),
                                 bytes,
-                                next.restrictsWritesOf(base),
+                                restrictsWrites,
                                 writes,
                                 commit.readTimestamp(),
                                 commit.readsExpiringRows()),
@@ -113,6 +121,9 @@ public final class CatalogCache {
                 .thenApply(result -> {
                     long timestamp = result.orElseThrow(commit::createConflictError);
                     adoptCatalog(timestamp, next);
+                    if (restrictsWrites) {
+                        lease.recordRestriction();
+                    }
                     return timestamp;
                 });
     }
