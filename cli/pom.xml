@@ -74,6 +74,28 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default</id>
+            <configuration>
+              <forkCount>0.1C</forkCount>
+              <excludedGroups>fixed-ports</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- No other cluster may take the ports of these tests. -->
+          <execution>
+            <id>fixed-ports</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <groups>fixed-ports</groups>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -55,7 +55,7 @@ class DeferredRestoreTest {
         deleteNotes(0, 0);
         deleteNotes(0, 1);
 
-        assertThat(cluster.observePhases(restarted, Duration.ofSeconds(120)))
+        assertThat(cluster.observePhases(restarted, Duration.ofMinutes(2)))
                 .containsExactly(Phase.RESTORING, Phase.RUNNING);
     }
 

@@ -34,6 +34,9 @@ final class LayoutPlanner {
 
     private final Set<Integer> usedPorts = new HashSet<>();
 
+    /** Consecutive ports from a random start rarely meet those of another cluster whose nodes are not listening yet. */
+    private int nextPortIndex = ThreadLocalRandom.current().nextInt(1 << 30);
+
     LayoutPlanner(ClusterLayout layout) throws IOException {
         this.layout = layout;
         int firstEphemeralPort = Integer.parseInt(
@@ -94,7 +97,7 @@ final class LayoutPlanner {
 
     private int allocatePort() {
         for (int attempt = MIN_PORT; attempt < portLimit; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(MIN_PORT, portLimit);
+            int port = MIN_PORT + nextPortIndex++ % (portLimit - MIN_PORT);
             if (usedPorts.add(port) && isFree(port)) {
                 return port;
             }
