@@ -42,6 +42,19 @@ hash matches. That kept 0.1.0's stored values, and works for enum labels too. A 
 `VACUUM FULL` and `TRUNCATE` of a partition both replace its file, and `reltuples` tells them apart only until the next `ANALYZE`. A
 row from before the last check proves that nothing was truncated. An empty partition has none, so the source remembers which are empty.
 
+`SET UNLOGGED`, a write and `SET LOGGED` leave only a new file, like `VACUUM FULL` and `TRUNCATE`. A snapshot for every new file
+would be right, but would follow each `TRUNCATE`. Any one of these avoids it:
+
+| Evidence | Verdict |
+|---|---|
+| The publication names the table | Right: PostgreSQL then refuses `SET UNLOGGED`. |
+| The TOAST table has kept its OID | Right, also across a disconnection: only `ALTER` replaces it. |
+| A row is older than the last check, or the file was and is empty | Right while connected. |
+| A streamed `TRUNCATE` made the file | Wrong alone: bulk loads run `TRUNCATE; SET UNLOGGED; COPY; SET LOGGED` in one transaction. The first row must also be newer than the `pg_class` row. |
+
+The wait for visibility first gave up after 2 s and checked the old catalog, which a slow synchronous standby turned into a wrong
+total. An unbounded wait would block the upstream's commits if it counts the source as that standby. A timeout now ends the attempt.
+
 `INHERITS` children are refused rather than merged. Keys are not unique across them, and `TRUNCATE` of one child names no rows.
 
 ## A restored upstream

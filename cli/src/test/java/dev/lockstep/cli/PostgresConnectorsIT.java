@@ -2,6 +2,7 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.testing.PostgresServer;
 import java.nio.file.Path;
@@ -101,8 +102,9 @@ final class PostgresConnectorsIT {
                 "ALTER TABLE prices ALTER cents TYPE bigint USING cents * 100; INSERT INTO prices VALUES (2, 700)");
 
         waitForFailure("prices", "incompatible schema: source table \"prices\" has changed the type of a column");
-        assertThat(lockstep.queryRows("SELECT * FROM prices")).containsExactly("1|5");
+        assertThatThrownBy(() -> lockstep.queryRows("SELECT * FROM prices")).hasMessageContaining("unavailable");
         lockstep.execute("DROP SOURCE prices");
+        lockstep.waitForRows("SELECT * FROM prices", List.of("1|5"));
         postgres.waitForRows(slotQuery, List.of(Long.toString(slotCount - 1)));
         lockstep.waitForRows("SELECT name FROM lockstep.connectors WHERE name = 'prices'", List.of());
         createSource("prices");

@@ -8,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.postgres.source.Positions.TableValue;
 import dev.lockstep.connectors.postgres.source.SourceTable.Partition;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.sql.Connection;
@@ -31,16 +32,19 @@ import org.jspecify.annotations.Nullable;
  * transaction without an earlier, unreported one.
  */
 final class CatalogVerifier {
-    /**
-     * A commit is logged before it is visible. The wait is bounded because it would never end if the upstream counted
-     * this source as a synchronous standby.
-     */
-    private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(2);
+    /** A commit is logged before it is visible, which it becomes once the synchronous standbys have confirmed it. */
+    private static final Duration VISIBILITY_TIMEOUT = ChangeStream.NETWORK_TIMEOUT;
+
+    /** If the upstream counts this source as a synchronous standby, its commits wait until the attempt ends. */
+    private static final Duration STANDBY_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+    private static final String IS_STANDBY_CANDIDATE_QUERY =
+            "SELECT current_setting('synchronous_standby_names') ~* ('[*]|' || current_setting('application_name'))";
 
     private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(1);
 
-    /** How long the stream may take to deliver what shows a change of partitions to be harmless. */
-    private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(2);
+    /** How long the stream may take to deliver what shows a change of partitions or files to be harmless. */
+    private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(2);
 
     private final PostgresDatabase database;
     private final Connection connection;
@@ -63,7 +67,7 @@ final class CatalogVerifier {
     private List<TableMapping> mappings = List.of();
     private List<String> verifiedDescriptions = List.of();
     private @Nullable Probe verifiedProbe;
-    private @Nullable IntervalTimer partitionTimer;
+    private @Nullable IntervalTimer evidenceTimer;
     private long verifiedSequence;
     private long receivedLsn;
 
@@ -88,6 +92,10 @@ final class CatalogVerifier {
         xids.add(xid);
     }
 
+    void addTruncation(String tableName, int xid) {
+        getPartitionVerifier(tableName).recordTruncation(xid);
+    }
+
     /** Notes the description of a table, or of one of its partitions, under which changes have arrived. */
     void addRelation(String tableName, Relation relation) {
         relationsByTableName.put(tableName, relation);
@@ -97,8 +105,8 @@ final class CatalogVerifier {
     /**
      * Verifies the committed transactions. Returns false if that needs more of the stream and canWait allows it.
      *
-     * @throws DivergenceException if rows may have changed unreported
-     * @throws ConnectorException if a table has become incompatible
+     * @throws DivergenceException if rows may have changed unreported, or a table has become incompatible
+     * @throws ConnectorException if a transaction does not become visible
      */
     boolean verifyCatalog(boolean canWait) throws SQLException {
         if (verifiedSequence == writer.getSequence() && relationsByTableName.isEmpty()) {
@@ -111,7 +119,7 @@ final class CatalogVerifier {
             List<TableMapping> newMappings = publication.mapTables(descriptions);
             for (TableMapping mapping : newMappings) {
                 checkColumns(mapping);
-                if (!checkPartitions(mapping, canWait)) {
+                if (!checkPartitions(mapping, canWait) || !checkPersistence(mapping, canWait)) {
                     return false;
                 }
             }
@@ -125,7 +133,7 @@ final class CatalogVerifier {
         }
         xids.clear();
         relationsByTableName.clear();
-        partitionTimer = null;
+        evidenceTimer = null;
         lsnsByPartitions.clear();
         verifiedDescriptions = descriptions;
         verifiedProbe = probe;
@@ -147,10 +155,21 @@ final class CatalogVerifier {
 
     private Probe awaitVisibility() throws SQLException {
         IntervalTimer timer = new IntervalTimer(VISIBILITY_TIMEOUT);
+        IntervalTimer standbyTimer = new IntervalTimer(STANDBY_CHECK_INTERVAL);
         while (true) {
             Probe probe = Probe.fetchProbe(connection);
-            if (probe.areVisible(xids) || timer.restartIfElapsed()) {
+            if (probe.areVisible(xids)) {
                 return probe;
+            }
+            if (timer.restartIfElapsed()
+                    || (standbyTimer.restartIfElapsed()
+                            && PostgresDatabase.queryRows(
+                                            connection, IS_STANDBY_CANDIDATE_QUERY, row -> row.getBoolean(1))
+                                    .getFirst())) {
+                throw ConnectorException.createTransient(
+                        "a streamed commit is not visible in the upstream: a synchronous standby is unavailable,"
+                                + " or synchronous_standby_names matches application_name=%s",
+                        database.getInstanceName());
             }
             LockSupport.parkNanos(VISIBILITY_POLL_INTERVAL.toNanos());
         }
@@ -158,10 +177,10 @@ final class CatalogVerifier {
 
     private void checkColumns(TableMapping mapping) {
         if (hasChanged(TableValue.OID, mapping) || hasChanged(TableValue.FINGERPRINT, mapping)) {
-            throw TableMapping.createSchemaError(
-                    mapping.table(),
-                    (hasChanged(TableValue.OID, mapping) ? "was replaced" : "has changed the type of a column")
-                            + " since the snapshot; to continue, run ALTER SOURCE ... RESNAPSHOT");
+            throw DivergenceException.createGap(
+                    "incompatible schema: source table \"%s\" %s since the snapshot",
+                    mapping.table().name(),
+                    hasChanged(TableValue.OID, mapping) ? "was replaced" : "has changed the type of a column");
         }
         // A rewrite changes values only together with an ALTER of their column, so either one alone is harmless.
         if (hasChanged(TableValue.COLUMNS, mapping) && hasChanged(TableValue.FILE, mapping)) {
@@ -189,7 +208,6 @@ final class CatalogVerifier {
         }
         long changeLsn =
                 lsnsByPartitions.merge(current, Probe.fetchProbe(connection).flushedLsn(), Math::min);
-        partitionTimer = requireNonNullElse(partitionTimer, new IntervalTimer(PARTITION_TIMEOUT));
         PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
         if ((verifiedProbe == null
                         || verifier.haveKeptRows(
@@ -197,11 +215,28 @@ final class CatalogVerifier {
                 && verifier.wereAddedEmpty(listAdded(known, current), xids)) {
             return true;
         }
-        if (!canWait || partitionTimer.restartIfElapsed()) {
-            throw createFailure(
-                    mapping, "may have gained or lost rows with an attached, removed or truncated partition");
-        }
+        checkCanWait(mapping, canWait, "may have gained or lost rows with an attached, removed or truncated partition");
         return false;
+    }
+
+    /** SET UNLOGGED and SET LOGGED rewrite the table, and the writes between them are not in the log. */
+    private boolean checkPersistence(TableMapping mapping, boolean canWait) throws SQLException {
+        SourceTable source = mapping.source();
+        if (source.isListed()
+                || !hasChanged(TableValue.FILE, mapping)
+                || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping))
+                || getPartitionVerifier(source.name()).hasOnlyLoggedWrites(source.getRootPartition(), verifiedProbe)) {
+            return true;
+        }
+        checkCanWait(mapping, canWait, "was rewritten, and may have been written while it was UNLOGGED");
+        return false;
+    }
+
+    private void checkCanWait(TableMapping mapping, boolean canWait, String change) {
+        evidenceTimer = requireNonNullElse(evidenceTimer, new IntervalTimer(EVIDENCE_TIMEOUT));
+        if (!canWait || evidenceTimer.restartIfElapsed()) {
+            throw createFailure(mapping, change);
+        }
     }
 
     /** Returns the verified partitions. Only their hash is saved, so an attempt's first check allows only additions. */
@@ -225,10 +260,13 @@ final class CatalogVerifier {
     private void adoptMappings(List<TableMapping> newMappings) throws SQLException {
         for (TableMapping mapping : newMappings) {
             SourceTable verified = findVerifiedTable(mapping.table().name());
-            getPartitionVerifier(mapping.table().name())
-                    .addPartitions(listAdded(
-                            verified == null ? List.of() : verified.partitions(),
-                            mapping.source().partitions()));
+            PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
+            if (verified == null) {
+                verifier.addPartitions(List.of(mapping.source().getRootPartition()));
+            }
+            verifier.addPartitions(listAdded(
+                    verified == null ? List.of() : verified.partitions(),
+                    mapping.source().partitions()));
         }
         mappings = newMappings;
         uncommittedValues = Positions.computeTableValues(mappings);

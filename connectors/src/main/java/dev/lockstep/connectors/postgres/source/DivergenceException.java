@@ -9,7 +9,7 @@ final class DivergenceException extends RuntimeException {
 
     private final boolean needsOperator;
 
-    private DivergenceException(String message, boolean needsOperator) {
+    DivergenceException(String message, boolean needsOperator) {
         super(message);
         this.needsOperator = needsOperator;
     }

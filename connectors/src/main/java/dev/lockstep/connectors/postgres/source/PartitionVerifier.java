@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether a change of one table's partitions has left its rows as the stream reports them. */
+/** Decides whether a change of one table's partitions or files has left its rows as the stream reports them. */
 final class PartitionVerifier {
     /** ATTACH PARTITION updates the catalog rows of all columns, but never that of {@code ctid}. */
     private static final String CREATED_AS_PARTITION_QUERY = """
@@ -22,16 +23,23 @@ final class PartitionVerifier {
                 WHERE attrelid = ?::oid AND original.attname = 'ctid' AND a.attnum > 0 AND NOT a.attislocal
                     AND a.xmin = original.xmin AND a.cmin = original.cmin)""";
 
-    private static final String FIRST_ROW_AFTER_ATTACHMENT = """
+    /** Selects a file's first row if it is newer than the row of a catalog table with the given OID column. */
+    private static final String FIRST_ROW_AFTER = """
             r.ctid = '(0,1)' AND EXISTS (
-                SELECT FROM pg_inherits i WHERE i.inhrelid = r.tableoid
-                    AND (age(r.xmin) < age(i.xmin) OR r.xmin = i.xmin AND r.cmin::text::bigint > i.cmin::text::bigint))""";
+                SELECT FROM %s c WHERE c.%s = r.tableoid
+                    AND (age(r.xmin) < age(c.xmin) OR r.xmin = c.xmin AND r.cmin::text::bigint > c.cmin::text::bigint))""";
+
+    private static final String FIRST_ROW_AFTER_ATTACHMENT = FIRST_ROW_AFTER.formatted("pg_inherits", "inhrelid");
+    private static final String FIRST_ROW_AFTER_REWRITE = FIRST_ROW_AFTER.formatted("pg_class", "oid");
 
     private final Connection connection;
     private final String qualifiedTableName;
 
     /** The partitions that were empty when this attempt first saw them, and have had no streamed change since. */
     private final Set<Long> emptyOids = new HashSet<>();
+
+    /** The last streamed transaction that truncated the table, or 0. */
+    private int truncationXid;
 
     PartitionVerifier(Connection connection, String qualifiedTableName) {
         this.connection = connection;
@@ -51,8 +59,29 @@ final class PartitionVerifier {
         emptyOids.remove(partitionOid);
     }
 
+    void recordTruncation(int xid) {
+        truncationXid = xid;
+    }
+
     /**
-     * Returns whether the known partitions have lost no rows on the way to the current ones.
+     * Returns true if an unpartitioned table's new file cannot hold writes that were made while it was UNLOGGED.
+     *
+     * @param verifiedProbe precedes the verification of the previous file, if this attempt has verified it
+     */
+    boolean hasOnlyLoggedWrites(Partition table, @Nullable Probe verifiedProbe) throws SQLException {
+        if (queryBoolean(
+                "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ?::oid AND xmin::text = ?)",
+                table.oid(),
+                Integer.toUnsignedString(truncationXid))) {
+            return isEmpty(table) || findRowXid(table, FIRST_ROW_AFTER_REWRITE).isPresent();
+        }
+        return emptyOids.contains(table.oid())
+                ? isEmpty(table)
+                : verifiedProbe != null && hasOldRow(table, verifiedProbe.getHorizonXid());
+    }
+
+    /**
+     * Returns whether the known partitions have gained or lost no rows on the way to the current ones.
      *
      * @param horizonXid all transactions before it had ended when the known partitions were verified
      * @param isCaughtUp whether every transaction before the change has arrived
@@ -67,7 +96,7 @@ final class PartitionVerifier {
                     ? wasEmpty
                     : next.equals(previous)
                             || (next.attachmentXid() == previous.attachmentXid()
-                                    && (wasEmpty ? isCaughtUp : hasOldRow(next, horizonXid)));
+                                    && (wasEmpty ? isCaughtUp && isEmpty(next) : hasOldRow(next, horizonXid)));
             if (!hasKeptRows) {
                 return false;
             }

@@ -117,6 +117,7 @@ final class PgoutputDecoder {
         for (int index = 0; index < tableCount; index++) {
             ReplicatedTable table = tablesByOid.get(message.getInt());
             if (table != null && history.isVerified()) {
+                catalog.addTruncation(table.getName(), xid);
                 table.applyTruncate();
             }
         }

@@ -31,7 +31,8 @@ final class Positions {
         STRUCTURE,
         BINDINGS,
         COLUMNS,
-        FILE;
+        FILE,
+        TOAST;
 
         String getPositionName(TableMapping mapping) {
             return Ascii.toLowerCase(name()) + " of " + mapping.table().name();
@@ -48,6 +49,7 @@ final class Positions {
                     hashText(source.describeBindings(source.labels().size()));
                 case COLUMNS -> hashText(source.columnVersions());
                 case FILE -> source.fileNumber();
+                case TOAST -> source.toastOid();
             };
         }
     }

@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorContext;
-import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.io.IOException;
@@ -86,8 +85,7 @@ final class Publication {
     /**
      * Returns the mapping of each table.
      *
-     * @throws ConnectorException if a table's columns or key do not match
-     * @throws DivergenceException if the publication does not deliver all changes of a table
+     * @throws DivergenceException if a table's columns or key do not match, or the publication omits some of its changes
      */
     List<TableMapping> mapTables(List<String> descriptions) throws SQLException {
         Map<String, SourceTable> sources =
@@ -103,7 +101,7 @@ final class Publication {
                     name,
                     schema,
                     table.name());
-            if (source == null || withheld.isEmpty()) {
+            if (source == null || !source.isLogged() || withheld.isEmpty()) {
                 throw DivergenceException.createUnreported(
                         table.name(),
                         "is not published: publication \"%s\" must exist and publish every insert, update, delete and truncate of \"%s\".\"%s\""

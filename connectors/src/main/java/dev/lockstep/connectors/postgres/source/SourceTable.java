@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
  *     partition and is detached
  * @param columnVersions changes with every ALTER of a copied column
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
+ * @param toastOid 0 without a TOAST table; changes when ALTER rewrites the table, but not with TRUNCATE or VACUUM FULL
+ * @param isListed whether the publication names the table itself, which prevents SET UNLOGGED
  * @param partitions the partitions at every level, in the order of their attachment
  * @param labels the labels of the enums in the copied columns, in the order of their creation
  * @param hasChildren whether other tables inherit from it
@@ -22,12 +24,14 @@ record SourceTable(
         long oid,
         boolean isPartitioned,
         boolean isLogged,
+        boolean isListed,
         boolean hasChildren,
         List<SourceColumn> columns,
         String structure,
         String bindings,
         String columnVersions,
         long fileNumber,
+        long toastOid,
         List<Partition> partitions,
         List<String> labels) {
     /** {@code attachmentXid} is the transaction that attached it. A partition that has partitions has no file. */
@@ -35,6 +39,11 @@ record SourceTable(
         boolean hasFile() {
             return fileNumber != 0;
         }
+    }
+
+    /** Returns the table's own storage in the form of a partition. */
+    Partition getRootPartition() {
+        return new Partition(oid, fileNumber, 0);
     }
 
     /** Describes the structure as it was with only the first partitionCount partitions. */

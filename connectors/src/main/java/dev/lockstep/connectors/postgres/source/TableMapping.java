@@ -1,7 +1,6 @@
 package dev.lockstep.connectors.postgres.source;
 
 import com.google.common.collect.Lists;
-import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.TableDefinition;
 import java.util.ArrayList;
@@ -33,8 +32,9 @@ record TableMapping(TableDefinition table, SourceTable source) {
         }
     }
 
-    static ConnectorException createSchemaError(TableDefinition table, String problem) {
-        return ConnectorException.createPermanent("incompatible schema: source table \"%s\" %s", table.name(), problem);
+    private static DivergenceException createSchemaError(TableDefinition table, String problem) {
+        return new DivergenceException(
+                "incompatible schema: source table \"%s\" %s".formatted(table.name(), problem), false);
     }
 
     static List<String> listColumnNames(TableDefinition table) {

@@ -30,21 +30,23 @@ LATERAL (
         WHERE part.oid <> 0),
     publication AS (SELECT oid, xmin FROM pg_publication WHERE pubname = ?),
     memberships AS (
-        SELECT member.objid::text AS version, attachment = '' AS is_direct
+        SELECT member.objid::text AS version, attachment = '' AS is_direct,
+            (listed.refclassid, listed.refobjid) = ('pg_class'::regclass, root.oid) AS is_listed
         FROM ancestors a, publication p, pg_depend member JOIN pg_depend listed USING (classid, objid)
         WHERE member.refclassid = 'pg_publication'::regclass AND member.refobjid = p.oid
             AND (listed.refclassid, listed.refobjid)
                 IN (('pg_class'::regclass, a.oid), ('pg_namespace'::regclass, a.relnamespace))
         UNION ALL
-        SELECT concat(oid, '/', xmin), true FROM publication
+        SELECT concat(oid, '/', xmin), true, false FROM publication
         UNION ALL
-        SELECT xmin::text, true FROM pg_depend
+        SELECT xmin::text, true, false FROM pg_depend
         WHERE classid = 'pg_class'::regclass AND objid = root.oid AND refclassid = 'pg_namespace'::regclass)
     SELECT json_build_object(
         'name', table_name,
         'oid', root.oid::bigint,
         'isPartitioned', root.relkind = 'p',
         'isLogged', root.relpersistence = 'p',
+        'isListed', EXISTS (SELECT FROM memberships WHERE is_listed),
         'hasChildren', root.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid OFFSET 0),
         'columns', ARRAY(
             SELECT json_build_object(
@@ -71,6 +73,7 @@ LATERAL (
             ARRAY(SELECT version FROM memberships WHERE NOT is_direct ORDER BY 1)),
         'columnVersions', ARRAY(SELECT version FROM copied ORDER BY attnum)::text,
         'fileNumber', root.relfilenode::bigint,
+        'toastOid', root.reltoastrelid::bigint,
         'partitions', ARRAY(
             SELECT json_build_object(
                 'oid', oid::bigint, 'fileNumber', relfilenode::bigint, 'attachmentXid', attachment::bigint)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,6 +150,111 @@ final class UnreportedChangeTest extends MirrorFixture {
         waitForEquality();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE $t SET UNLOGGED; UPDATE $t SET amount = 6",
+                "ALTER TABLE $t SET UNLOGGED; DELETE FROM $t",
+                "TRUNCATE $t; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6)"
+            })
+    void noticesWritesToABrieflyUnloggedTable(String statements) throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+
+        executeUpstream(statements + "; ALTER TABLE $t SET LOGGED");
+
+        waitForEquality();
+    }
+
+    @Test
+    void noticesWritesToABrieflyUnloggedEmptyPartition() throws Exception {
+        startPartitionedMirror();
+        executeUpstream("CREATE TABLE $t_new PARTITION OF $t DEFAULT", "INSERT INTO $t VALUES (2, 1, 2)");
+        waitForEquality();
+
+        executeUpstream(
+                "ALTER TABLE $t_new SET UNLOGGED; INSERT INTO $t VALUES (11, 1, 11); ALTER TABLE $t_new SET LOGGED");
+
+        waitForEquality();
+    }
+
+    @Test
+    void needsNoSnapshotForRewritesThatKeepATableLogged() throws Exception {
+        useOwnServer();
+        startMirrorOfAllTables(KEYED_TABLE);
+        List<String> slots = listSlots();
+
+        executeUpstream("VACUUM FULL $t", "INSERT INTO $t VALUES (2, 6)");
+        waitForEquality();
+        executeUpstream("TRUNCATE $t; INSERT INTO $t VALUES (3, 7)");
+        waitForEquality();
+        executeUpstream("TRUNCATE $t");
+        waitForEquality();
+
+        assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
+    void distinguishesRewritesWhileDisconnectedByTheToastTable() throws Exception {
+        startMirrorOfAllTables("CREATE TABLE $t (id int PRIMARY KEY, amount int, body text)");
+        List<String> slots = listSlots();
+
+        executeWhileDisconnected("TRUNCATE $t; INSERT INTO $t VALUES (2, 6)", "VACUUM FULL $t");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+
+        executeWhileDisconnected(
+                "ALTER TABLE $t SET UNLOGGED", "UPDATE $t SET amount = 7", "ALTER TABLE $t SET LOGGED");
+        waitForEquality();
+    }
+
+    @Test
+    void hidesATableUntilItsRenamedColumnIsRestored() throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+
+        executeUpstream("ALTER TABLE $t RENAME amount TO cents", "UPDATE $t SET cents = 6");
+        waitForState("failed", "has no published column \"amount\"");
+        assertUnavailable("TABLE $t");
+        assertThat(listSlots()).isEmpty();
+
+        executeUpstream("ALTER TABLE $t RENAME cents TO amount");
+        executeLocally("ALTER SOURCE $t RETRY");
+        waitForEquality();
+    }
+
+    @Test
+    void withholdsACommitThatWaitsForASynchronousStandby() throws Exception {
+        useOwnServer();
+        executeUpstream(
+                "ALTER SYSTEM SET synchronous_commit = local", "ALTER SYSTEM SET synchronous_standby_names = '*'");
+        executeUpstream("SELECT pg_reload_conf()");
+        startPartitionedMirror();
+        List<String> totals = subscribeToTotal();
+        waitUntil(() -> assertThat(totals).containsExactly("1000"));
+        FutureTask<Boolean> commit = new FutureTask<>(() -> {
+            executeUpstream("SET synchronous_commit = on; TRUNCATE $t_low; INSERT INTO $t VALUES (2, 1005, 2)");
+            return true;
+        });
+
+        Thread.startVirtualThread(commit);
+        waitForState("retrying", "a streamed commit is not visible");
+        executeUpstream("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+        commit.get();
+
+        waitUntil(() -> assertThat(totals).containsExactly("1000", "1005"));
+    }
+
+    private void startMirrorOfAllTables(String definition) throws SQLException {
+        createTables(definition, "INSERT INTO $t VALUES (1, 5)", "CREATE PUBLICATION $t FOR ALL TABLES");
+        createSource(getOptions());
+        waitForStreaming();
+    }
+
+    /** The catalog check between a snapshot and its stream treats changes like those during a disconnection. */
+    private void waitForStreaming() throws SQLException {
+        waitForEquality();
+        waitForState("running", "");
+    }
+
     private void startPartitionedMirror() throws SQLException {
         executeLocally(TABLE);
         executeUpstream(
@@ -156,6 +262,6 @@ final class UnreportedChangeTest extends MirrorFixture {
                 "CREATE TABLE $t_low PARTITION OF $t FOR VALUES FROM (0) TO (10)",
                 "INSERT INTO $t VALUES (1, 1000, 1, " + TOASTED_VALUE + ")");
         createSource();
-        waitForEquality();
+        waitForStreaming();
     }
 }
