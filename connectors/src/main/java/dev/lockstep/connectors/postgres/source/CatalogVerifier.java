@@ -186,6 +186,9 @@ final class CatalogVerifier {
         if (hasChanged(TableValue.COLUMNS, mapping) && hasChanged(TableValue.FILE, mapping)) {
             throw createFailure(mapping, "was rewritten");
         }
+        if (getVerifiedValue(TableValue.KEY, mapping) != null && hasChanged(TableValue.KEY, mapping)) {
+            throw createFailure(mapping, "has a new key constraint, so it may have had duplicate keys");
+        }
         SourceTable source = mapping.source();
         Long bindingsHash = getVerifiedValue(TableValue.BINDINGS, mapping);
         if (bindingsHash == null) {

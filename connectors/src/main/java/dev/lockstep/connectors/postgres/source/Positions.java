@@ -32,7 +32,8 @@ final class Positions {
         BINDINGS,
         COLUMNS,
         FILE,
-        TOAST;
+        TOAST,
+        KEY;
 
         String getPositionName(TableMapping mapping) {
             return Ascii.toLowerCase(name()) + " of " + mapping.table().name();
@@ -50,6 +51,7 @@ final class Positions {
                 case COLUMNS -> hashText(source.columnVersions());
                 case FILE -> source.fileNumber();
                 case TOAST -> source.toastOid();
+                case KEY -> mapping.table().hasPrimaryKey() ? source.keyOid() : 0;
             };
         }
     }

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
  * @param columnVersions changes with every ALTER of a copied column
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
  * @param toastOid 0 without a TOAST table; changes when ALTER rewrites the table, but not with TRUNCATE or VACUUM FULL
+ * @param keyOid the key's constraint, which REINDEX CONCURRENTLY keeps, else its index, else 0
  * @param isListed whether the publication names the table itself, which prevents SET UNLOGGED
  * @param partitions the partitions at every level, in the order of their attachment
  * @param labels the labels of the enums in the copied columns, in the order of their creation
@@ -32,6 +33,7 @@ record SourceTable(
         String columnVersions,
         long fileNumber,
         long toastOid,
+        long keyOid,
         List<Partition> partitions,
         List<String> labels) {
     /** {@code attachmentXid} is the transaction that attached it. A partition that has partitions has no file. */

@@ -19,6 +19,10 @@ LATERAL (
     attributes AS (
         SELECT *, xmin::text AS version FROM pg_attribute
         WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+    identity_index AS (
+        SELECT indexrelid, (indkey::int2[])[:indnkeyatts - 1] AS attnums FROM pg_index
+        WHERE indrelid = root.oid AND indimmediate
+            AND CASE root.relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END),
     copied AS (SELECT * FROM attributes WHERE column_names @> to_jsonb(attname)),
     types AS (
         SELECT atttypid AS oid, 0::oid AS owner, 0::smallint AS field FROM copied
@@ -59,10 +63,7 @@ LATERAL (
                         SELECT typbasetype, typtypmod, depth + 1 FROM bases JOIN pg_type USING (oid) WHERE typtype = 'd')
                     SELECT json_build_object('oid', oid::integer, 'modifier', modifier) FROM bases
                     ORDER BY depth DESC LIMIT 1),
-                'isKey', EXISTS (
-                    SELECT FROM pg_index
-                    WHERE indrelid = root.oid AND indimmediate AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])
-                        AND CASE root.relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END))
+                'isKey', EXISTS (SELECT FROM identity_index WHERE attnum = ANY (attnums)))
             FROM attributes ORDER BY attnum),
         'structure', concat(
             ARRAY(SELECT attnum FROM copied ORDER BY 1), ARRAY(SELECT version FROM memberships WHERE is_direct ORDER BY 1)),
@@ -74,6 +75,11 @@ LATERAL (
         'columnVersions', ARRAY(SELECT version FROM copied ORDER BY attnum)::text,
         'fileNumber', root.relfilenode::bigint,
         'toastOid', root.reltoastrelid::bigint,
+        'keyOid', coalesce(
+            (SELECT min(c.oid::bigint) FROM identity_index JOIN pg_constraint c ON conindid = indexrelid
+                WHERE conrelid = root.oid AND contype IN ('p', 'u')),
+            (SELECT min(indexrelid::bigint) FROM identity_index),
+            0),
         'partitions', ARRAY(
             SELECT json_build_object(
                 'oid', oid::bigint, 'fileNumber', relfilenode::bigint, 'attachmentXid', attachment::bigint)

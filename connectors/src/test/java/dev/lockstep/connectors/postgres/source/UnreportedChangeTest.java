@@ -208,6 +208,24 @@ final class UnreportedChangeTest extends MirrorFixture {
     }
 
     @Test
+    void takesASnapshotForARecreatedKeyButNotForARebuiltIndex() throws Exception {
+        useOwnServer();
+        startMirrorOfAllTables(KEYED_TABLE);
+        List<String> slots = listSlots();
+
+        executeUpstream(
+                "REINDEX TABLE CONCURRENTLY $t",
+                "ALTER TABLE $t REPLICA IDENTITY FULL",
+                "INSERT INTO $t VALUES (2, 6)");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+
+        executeUpstream(
+                "ALTER TABLE $t DROP CONSTRAINT $t_pkey; UPDATE $t SET id = id + 1; ALTER TABLE $t ADD PRIMARY KEY (id)");
+        waitForEquality();
+    }
+
+    @Test
     void hidesATableUntilItsRenamedColumnIsRestored() throws Exception {
         startMirrorOfAllTables(KEYED_TABLE);
 
