@@ -208,6 +208,26 @@ final class ShardTest {
     }
 
     @Test
+    void freesADroppedViewEarlyIfTheAccountIsExhausted(@TempDir Path directory) {
+        try (MemoryBudget budget = MemoryBudget.create(16 << 20, Long.MAX_VALUE, 0, directory);
+                LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false)) {
+            catalog = TestTables.createCatalog(catalog, createPlan(builder -> addJoin(builder, Expressions.TRUE)));
+            engine.step(1, List.of(), catalog);
+            insertRows(FACTS, 0, 600, id -> 0);
+            insertRows(OTHERS, 0, 600, id -> 0);
+            engine.step(2, segments, null);
+            engine.step(3, List.of(), TestTables.createCatalog(catalog, createPlan()));
+            assertThat(budget.isExhausted()).isTrue();
+
+            for (long timestamp = 10; timestamp < 5000; timestamp += 10) {
+                engine.step(timestamp, List.of(), null);
+            }
+
+            assertThat(budget.isExhausted()).isFalse();
+        }
+    }
+
+    @Test
     void backfillReportsProgressAndDroppingFreesState() {
         ShardConfiguration configuration = ShardConfiguration.of(0, 2).withBackfillRowsPerStep(1_500);
         try (ReplicatedEngine engine = new ReplicatedEngine(configuration, random)) {

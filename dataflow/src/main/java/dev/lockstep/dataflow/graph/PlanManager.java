@@ -220,11 +220,13 @@ public final class PlanManager {
         }
     }
 
-    /** Frees the dropped operators that no read can reach anymore, and the oldest ones if there are too many. */
+    /** Frees the dropped operators that no read can reach anymore, and the oldest ones if there are too many or their memory makes the worker refuse writes. */
     public void releaseRetiredOperators() {
         StateStore store = shard.store();
         for (Retired oldest; (oldest = retired.peekFirst()) != null; retired.removeFirst()) {
-            if (retiredWeight > MAX_RETIRED_WEIGHT && oldest.timestamp() < store.getTimestamp() - MIN_RETIRED_MILLIS) {
+            if (oldest.timestamp() < store.getTimestamp() - MIN_RETIRED_MILLIS
+                    && (retiredWeight > MAX_RETIRED_WEIGHT
+                            || store.getAllocator().getBudget().isExhausted())) {
                 store.advanceDropHorizon(oldest.timestamp() + 1);
             }
             if (oldest.timestamp() >= store.getDropHorizon()) {
