@@ -31,9 +31,9 @@ public final class ColumnCodec {
     private static final int MIN_DICTIONARY_ROW_COUNT = 16;
     private static final long MIN_DICTIONARY_RANGE = 1L << 40;
 
-    private final long[] dictionary = new long[256];
+    private long[] dictionary = new long[0];
     /** The dictionary index plus 1, or 0 for an empty slot. */
-    private final byte[] dictionarySlots = new byte[1 << DICTIONARY_SLOT_BITS];
+    private byte[] dictionarySlots = new byte[0];
 
     private final InternBatch pendingValues = new InternBatch();
     private byte[] codes = new byte[0];
@@ -176,10 +176,19 @@ public final class ColumnCodec {
         }
     }
 
+    /** Allocates the dictionary on first use, because many instances encode or decode only one row. */
+    private void allocateDictionary() {
+        if (dictionary.length == 0) {
+            dictionary = new long[1 << Byte.SIZE];
+            dictionarySlots = new byte[1 << DICTIONARY_SLOT_BITS];
+        }
+    }
+
     private boolean tryEncodeDictionary(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
         if (codes.length < count) {
             codes = new byte[count + count / 2];
         }
+        allocateDictionary();
         Arrays.fill(dictionarySlots, (byte) 0);
         int maxSize = Math.min(MAX_DICTIONARY_SIZE, count / 2 + 4);
         int size = 0;
@@ -209,6 +218,7 @@ public final class ColumnCodec {
     }
 
     private void decodeDictionary(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {
+        allocateDictionary();
         int size = reader.readByte();
         for (int code = 0; code < size; code++) {
             dictionary[code] = readWord(reader, pool);
