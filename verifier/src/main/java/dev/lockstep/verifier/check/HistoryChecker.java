@@ -105,7 +105,7 @@ public final class HistoryChecker {
     /** Copies the state at the checked timestamp. */
     public Sample createSample() {
         Map<String, ZSet> tableRows = new HashMap<>();
-        tables.forEach((name, table) -> tableRows.put(name, table.getRows().copy()));
+        tables.forEach((name, table) -> tableRows.put(name, table.copyStorableRows()));
         Map<View, Optional<ZSet>> viewRows = new LinkedHashMap<>();
         for (View view : schema.getViews(View.Kind.QUERY)) {
             viewRows.put(

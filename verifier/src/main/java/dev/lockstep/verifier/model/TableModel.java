@@ -33,6 +33,20 @@ public final class TableModel {
         return rows;
     }
 
+    /** Returns a copy of the rows that PostgreSQL can store, in which each overflowed cell is 0. */
+    public ZSet copyStorableRows() {
+        if (!hasOverflow()) {
+            return rows.copy();
+        }
+        ZSet storable = new ZSet();
+        rows.getWeights().forEach((row, weight) -> {
+            List<String> values = new ArrayList<>(row.values());
+            overflowedColumns.get(getKey(row)).forEach(name -> values.set(table.getColumnIndex(name), "0"));
+            storable.add(Row.create(values), weight);
+        });
+        return storable;
+    }
+
     /** Returns whether the sum of a cell is out of range. */
     public boolean hasOverflow() {
         return !overflowedColumns.isEmpty();
