@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -147,16 +149,22 @@ final class WorkerMemoryIT {
         }
     }
 
-    /** Flips a bit in every 64th page of the unlinked spill file of a worker of this test. */
+    /** Flips a bit in every 64th page of the unlinked spill files of a worker of this test. */
     private static void flipSpilledBits(String pid) throws IOException {
-        try (Stream<Path> descriptors = Files.list(Path.of("/proc", pid, "fd"));
-                RandomAccessFile file = new RandomAccessFile(
-                        descriptors
-                                .filter(WorkerMemoryIT::isSpillFile)
-                                .findFirst()
-                                .orElseThrow()
-                                .toFile(),
-                        "rw")) {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc", pid, "fd"))) {
+            // Each file has a second descriptor for direct reads.
+            Set<Path> files = new HashSet<>();
+            for (Path descriptor :
+                    descriptors.filter(WorkerMemoryIT::isSpillFile).toList()) {
+                if (files.add(Files.readSymbolicLink(descriptor))) {
+                    flipBits(descriptor);
+                }
+            }
+        }
+    }
+
+    private static void flipBits(Path path) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             for (long offset = 100; offset < file.length(); offset += 64 * 4096) {
                 file.seek(offset);
                 int value = file.read();

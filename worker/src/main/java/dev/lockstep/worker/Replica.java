@@ -20,6 +20,7 @@ import dev.lockstep.worker.input.RecordStream;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputPublisher;
 import dev.lockstep.worker.read.ReadService;
+import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.shard.ProgressReporter;
 import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
@@ -251,6 +252,13 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private void finishRestore(RestoredState state) {
         LOGGER.info("Restored group={} of generation={}", groupIndex, layout.generation());
+        context.getEnvironment()
+                .whenComplete(
+                        Futures.collectAll(threads.stream()
+                                .map(ShardThread::getLoadCompletion)
+                                .toList()),
+                        _ -> LOGGER.info("Loaded all rows of group={} at timestamp={}", groupIndex, completedTimestamp),
+                        context.getEnvironment()::halt);
         phase = Phase.RUNNING;
         catalog = state.catalog();
 

@@ -60,6 +60,10 @@ public final class Allocator implements AutoCloseable {
         placement.setGrowthListener(listener);
     }
 
+    SpillFile getSpillFile() {
+        return placement.getSpillFile();
+    }
+
     public MemoryBudget getBudget() {
         return budget;
     }

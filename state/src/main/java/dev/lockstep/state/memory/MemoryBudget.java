@@ -1,11 +1,12 @@
 package dev.lockstep.state.memory;
 
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,8 @@ public final class MemoryBudget implements AutoCloseable {
 
     private final long limitBytes;
     private final long spillLimitBytes;
-    private final @Nullable SpillFile spillFile;
+    private final List<SpillFile> spillFiles;
+    private final AtomicInteger assignedFileCount = new AtomicInteger();
     private final HeapBudget heap;
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
@@ -48,26 +50,29 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong cacheBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
 
-    private MemoryBudget(long limitBytes, long heapLimitBytes, long spillLimitBytes, @Nullable SpillFile spillFile) {
+    private MemoryBudget(long limitBytes, long heapLimitBytes, long spillLimitBytes, List<SpillFile> spillFiles) {
         this.heap = new HeapBudget(heapLimitBytes);
         this.spillLimitBytes = spillLimitBytes;
         this.limitBytes = limitBytes;
-        this.spillFile = spillFile;
+        this.spillFiles = spillFiles;
     }
 
     /** Returns a budget that keeps everything in memory and needs no {@link #close}. */
     public static MemoryBudget createUnlimited() {
-        return new MemoryBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, null);
+        return new MemoryBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, List.of());
     }
 
-    /** Returns a budget that spills to a temporary file in {@code spillDirectory} beyond {@code limitBytes}. */
+    /** Returns a budget that spills to temporary files in {@code spillDirectory} beyond {@code limitBytes}. */
     public static MemoryBudget create(long limitBytes, Path spillDirectory) {
         return create(limitBytes, getDefaultHeapLimitBytes(), Long.MAX_VALUE, spillDirectory);
     }
 
     /** Returns a budget with a limit for its {@link #getHeap} and for {@link #getSpillLimitBytes}. */
     public static MemoryBudget create(long limitBytes, long heapLimitBytes, long spillLimitBytes, Path spillDirectory) {
-        return new MemoryBudget(limitBytes, heapLimitBytes, spillLimitBytes, new SpillFile(spillDirectory));
+        List<SpillFile> spillFiles = Stream.generate(() -> new SpillFile(spillDirectory))
+                .limit(Runtime.getRuntime().availableProcessors())
+                .toList();
+        return new MemoryBudget(limitBytes, heapLimitBytes, spillLimitBytes, spillFiles);
     }
 
     public static long getDefaultHeapLimitBytes() {
@@ -116,7 +121,7 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     private long getFreeDiskBytes() {
-        return spillFile == null ? 0 : spillFile.getUsableBytes();
+        return spillFiles.isEmpty() ? 0 : spillFiles.getFirst().getUsableBytes();
     }
 
     /** Returns the part of {@link #getResidentBytes} that caches spilled rows. */
@@ -146,8 +151,9 @@ public final class MemoryBudget implements AutoCloseable {
         spilledBytes.addAndGet(deltaBytes);
     }
 
-    SpillFile getSpillFile() {
-        return Objects.requireNonNull(spillFile);
+    /** Returns the file for one more shard. Shards get different files, because the kernel serializes the writes to one. */
+    SpillFile assignSpillFile() {
+        return spillFiles.get(Math.floorMod(assignedFileCount.getAndIncrement(), spillFiles.size()));
     }
 
     void addCacheBytes(long deltaBytes) {
@@ -182,11 +188,11 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     /**
-     * Returns the offset of a new extent of the spill file. If the disk is full it returns -1 and the budget is exceeded,
+     * Returns the offset of a new extent of {@code file}. If the disk is full it returns -1 and the budget is exceeded,
      * because a step cannot be refused and a restart would meet the same disk.
      */
-    long tryAllocateExtent() {
-        long offset = getSpillFile().tryAllocateExtent();
+    long tryAllocateExtent(SpillFile file) {
+        long offset = file.tryAllocateExtent();
         if (offset >= 0) {
             addSpilledBytes(Libc.HUGE_PAGE_BYTES);
             hasSpillFailed.set(false);
@@ -204,11 +210,6 @@ public final class MemoryBudget implements AutoCloseable {
         return spilledBytes.get() / 2 > limitBytes;
     }
 
-    @Nullable
-    DirectReader tryCreateReader() {
-        return getSpillFile().tryCreateReader();
-    }
-
     void addResidentPages(int pageCount, Residency residency) {
         residentBytes.addAndGet(pageCount * Libc.HUGE_PAGE_BYTES);
         if (residency == Residency.COLD) {
@@ -218,8 +219,6 @@ public final class MemoryBudget implements AutoCloseable {
 
     @Override
     public void close() {
-        if (spillFile != null) {
-            spillFile.close();
-        }
+        spillFiles.forEach(SpillFile::close);
     }
 }

@@ -36,6 +36,7 @@ final class PagePlacement {
     private long readCount;
     private boolean hasTriedReader;
     private @Nullable DirectReader reader;
+    private @Nullable SpillFile spillFile;
 
     PagePlacement(MemoryBudget budget) {
         this.budget = budget;
@@ -63,7 +64,7 @@ final class PagePlacement {
         }
         if (!hasTriedReader) {
             hasTriedReader = true;
-            reader = budget.tryCreateReader();
+            reader = getSpillFile().tryCreateReader();
         }
         return reader;
     }
@@ -105,11 +106,11 @@ final class PagePlacement {
     /** Moves the huge page at {@code address} to the spill file, and returns its extent, or null if the disk is full. */
     @Nullable
     SpillExtent trySpillPage(long address, Residency residency, boolean hasContent) {
-        long fileOffset = budget.tryAllocateExtent();
+        long fileOffset = budget.tryAllocateExtent(getSpillFile());
         if (fileOffset < 0) {
             return null;
         }
-        SpillExtent extent = new SpillExtent(budget.getSpillFile(), frames, fileOffset, residency);
+        SpillExtent extent = new SpillExtent(getSpillFile(), frames, fileOffset, residency);
         extentCount++;
         try {
             if (hasContent) {
@@ -122,7 +123,7 @@ final class PagePlacement {
         if (residency != Residency.COLD) {
             Memory.enableWordTranslation();
         }
-        budget.getSpillFile().mapExtent(address, fileOffset);
+        getSpillFile().mapExtent(address, fileOffset);
         PageTable.setExtent(address, extent);
         return extent;
     }
@@ -168,6 +169,13 @@ final class PagePlacement {
             reader.close();
             reader = null;
         }
+    }
+
+    SpillFile getSpillFile() {
+        if (spillFile == null) {
+            spillFile = budget.assignSpillFile();
+        }
+        return spillFile;
     }
 
     private boolean tryLoadPage() {

@@ -20,7 +20,7 @@ class DirectReaderTest {
     void loadsThePagesThatWereJustWrittenBack(@TempDir Path directory) {
         try (MemoryBudget budget = MemoryBudget.create(0, directory);
                 Allocator allocator = new Allocator(budget);
-                DirectReader reader = budget.tryCreateReader()) {
+                DirectReader reader = allocator.getSpillFile().tryCreateReader()) {
             assumeThat(reader).isNotNull();
             Region region = allocator.createRegionSet(Residency.WARM).reserveRegion(4 * Allocator.HUGE_PAGE_BYTES);
             region.commit(region.getCapacityBytes());
