@@ -49,6 +49,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private static final long OVERLOADED_STEP_MICROS = 250_000;
     private static final int YIELD_DIVISOR = 4;
+    private static final long BACKLOG_LAG_MILLIS = 500;
 
     private final WorkerContext context;
     private final int groupIndex;
@@ -324,6 +325,8 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
         completedTimestamp = record.timestamp();
+        boolean isBehind = records.getLagMillis(completedTimestamp) > BACKLOG_LAG_MILLIS;
+        threads.forEach(thread -> thread.setBacklog(isBehind));
         hasOtherSemantics = !steps.getFirst().semantics().equals(supervisor.getSemantics());
         supervisor.completeStep(completedTimestamp, steps.getFirst());
         CompletedTimestamp output = CompletedTimestamp.fromShards(

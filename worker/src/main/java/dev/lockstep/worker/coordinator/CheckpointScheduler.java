@@ -136,6 +136,7 @@ final class CheckpointScheduler {
         ReplicaStatus writer = health.findReplica(serving, group.getFirst());
         return writer != null
                 && health.isKeepingUp(serving, group.getFirst())
+                && writer.loadingTimestamp() == 0
                 && writer.checkpointTimestamp() == checkpoint.timestamp()
                 && writer.completedTimestamp() > requestTimestamp + FLAG_DELAY_MILLIS;
     }

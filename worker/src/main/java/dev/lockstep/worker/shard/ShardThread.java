@@ -40,13 +40,16 @@ import org.slf4j.LoggerFactory;
  * <p>Steps have priority. Reads run between steps: without limit while no step waits, and otherwise for a fraction of the
  * last step's duration, so that they never starve. Checkpoint slices also use the waits between the stages of a step.
  *
- * <p>After a restore, deferred parts load between the stages. A stage that needs them is blocked until they have. The
+ * <p>After a restore, deferred parts load between the steps, like reads. A stage that needs them is blocked while they load. The
  * result of a stage is likewise blocked while a failure that the shard has proposed is undecided.
  */
 public final class ShardThread {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardThread.class);
     private static final int READ_SHARE_DIVISOR = 5;
     private static final long MIN_READ_NANOS = 500_000;
+
+    /** While the replica is behind, a deferred part loads only this often, as it takes the network and the disk from the replay. */
+    private static final long BACKLOG_LOAD_INTERVAL_NANOS = 500_000_000;
 
     private final Environment environment;
     private final Executor executor;
@@ -56,6 +59,7 @@ public final class ShardThread {
     private volatile boolean isStepWaiting;
     private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
+    private volatile boolean hasBacklog = true;
 
     /** Confined to the event loop. */
     private CompletableFuture<Void> loadCompletion = CompletableFuture.completedFuture(null);
@@ -63,6 +67,7 @@ public final class ShardThread {
     // Confined to the shard's thread.
     private final Deque<Runnable> urgentReads = new ArrayDeque<>();
     private final Deque<Runnable> otherReads = new ArrayDeque<>();
+    private final Deque<Runnable> deferredLoads = new ArrayDeque<>();
     private @Nullable ShardRestorer restorer;
     private @Nullable Shard shard;
     private PartQueue deferredParts = new PartQueue();
@@ -71,6 +76,7 @@ public final class ShardThread {
 
     private long stepStartNanos;
     private long readDeadlineNanos;
+    private long lastLoadNanos;
 
     /** What a shard hands back after a stage: payloads by destination shard, and the output once the step has ended. */
     public record StageResult(byte[][] outbox, @Nullable FinishedStep finishedStep) {}
@@ -95,6 +101,7 @@ public final class ShardThread {
         this.environment = environment;
         this.executor = executor;
         this.configuration = configuration;
+        this.lastLoadNanos = environment.getClock().getNanos();
     }
 
     /** Starts loading a checkpoint, or an empty state if there is no manifest, and returns the parts to load. */
@@ -109,16 +116,15 @@ public final class ShardThread {
 
     /** Loads the next part: of those that {@link #beginRestore} returned, and later of the deferred ones. */
     public void restorePart(byte[] bytes, Runnable listener) {
-        submitTask(
-                () -> {
-                    if (restorer != null) {
-                        restorer.acceptPart(bytes);
-                    } else {
-                        loadDeferredPart(bytes);
-                    }
-                    return listener;
-                },
-                Runnable::run);
+        execute(() -> {
+            if (restorer == null) {
+                deferredLoads.add(() -> loadDeferredPart(bytes, listener));
+                runQueuedTasks();
+            } else if (!isClosed) {
+                restorer.acceptPart(bytes);
+                runOnEventLoop(listener);
+            }
+        });
     }
 
     /** Creates the shard after the last required part, and returns its active catalog and its deferred parts. */
@@ -133,6 +139,11 @@ public final class ShardThread {
                     return Map.entry(shard.getActiveCatalog(), deferredParts.getParts());
                 },
                 restored -> receiver.accept(restored.getKey(), restored.getValue()));
+    }
+
+    /** Sets whether the replica has timestamps to catch up on, which then take priority over the deferred parts. */
+    public void setBacklog(boolean isBehind) {
+        hasBacklog = isBehind;
     }
 
     /** Returns the future that the loader completes after the last deferred part. */
@@ -209,7 +220,7 @@ public final class ShardThread {
                     runOnEventLoop(() -> result.completeExceptionally(refusal));
                 }
             });
-            runQueuedReads();
+            runQueuedTasks();
         });
         return result;
     }
@@ -226,6 +237,7 @@ public final class ShardThread {
 
         urgentReads.clear();
         otherReads.clear();
+        deferredLoads.clear();
         if (restorer != null) {
             restorer.close();
             restorer = null;
@@ -251,8 +263,10 @@ public final class ShardThread {
                 control.proposeControl());
     }
 
-    private void loadDeferredPart(byte[] bytes) {
+    private void loadDeferredPart(byte[] bytes, Runnable listener) {
         deferredParts.acceptPart(bytes);
+        lastLoadNanos = environment.getClock().getNanos();
+        runOnEventLoop(listener);
         retryBlockedStage();
     }
 
@@ -295,7 +309,7 @@ public final class ShardThread {
             }
             abandonStep(proposal, cause);
         }
-        runQueuedReads();
+        runQueuedTasks();
     }
 
     /** An unexpected exception may have left shared state inconsistent, so the timestamp must be replayed without the operator. */
@@ -340,18 +354,34 @@ public final class ShardThread {
             if (!isClosed) {
                 T value = task.get();
                 runOnEventLoop(() -> receiver.accept(value));
-                runQueuedReads();
+                runQueuedTasks();
             }
         });
     }
 
-    private void runQueuedReads() {
-        while (!(urgentReads.isEmpty() && otherReads.isEmpty())
-                && !isInStep
-                && !isClosed
-                && (!isStepWaiting || environment.getClock().getNanos() < readDeadlineNanos)) {
+    /** Reads go first, but cannot keep a gap between steps from loading one deferred part. */
+    private void runQueuedTasks() {
+        boolean mayLoad = isLoadDue();
+        while (!(urgentReads.isEmpty() && otherReads.isEmpty()) && isInGap()) {
             (urgentReads.isEmpty() ? otherReads : urgentReads).remove().run();
         }
+        while (!deferredLoads.isEmpty() && !isClosed && (mayLoad || blockedStage != null)) {
+            deferredLoads.remove().run();
+            mayLoad = isLoadDue();
+        }
+    }
+
+    private boolean isLoadDue() {
+        return !deferredLoads.isEmpty()
+                && isInGap()
+                && (!hasBacklog || environment.getClock().getNanos() - lastLoadNanos >= BACKLOG_LOAD_INTERVAL_NANOS);
+    }
+
+    /** Returns whether the shard is between steps, and the next one may still be delayed. */
+    private boolean isInGap() {
+        return !isInStep
+                && !isClosed
+                && (!isStepWaiting || environment.getClock().getNanos() < readDeadlineNanos);
     }
 
     /** Drops {@code callback} if the shard is closed first. Thread-safe. */
