@@ -43,7 +43,7 @@ public final class ShardRestorer implements AutoCloseable {
         return restorer.isComplete();
     }
 
-    /** Returns the old rows of large keyless tables, to be loaded after {@link #finish} and before any checkpoint. */
+    /** Returns the old rows of large keyless tables, to be loaded after {@link #finish}. */
     public PartQueue getDeferredParts() {
         return restorer.getDeferredParts();
     }

@@ -72,7 +72,7 @@ public final class CheckpointRestorer {
         finishIfComplete();
     }
 
-    /** Returns the parts of the {@link MissingChunks}, which may be loaded at any time, and must be before a checkpoint. */
+    /** Returns the parts of the {@link MissingChunks}, which may be loaded at any time. */
     public PartQueue getDeferredParts() {
         return deferredParts;
     }

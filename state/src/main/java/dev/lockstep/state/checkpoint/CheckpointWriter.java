@@ -72,6 +72,11 @@ public final class CheckpointWriter implements AutoCloseable {
         }
     }
 
+    /** Returns whether {@link #writeSlice} must wait for the deferred parts of a restore, because the base does not cover them. */
+    public boolean needsDeferredParts() {
+        return logWriters.stream().anyMatch(LogWriter::needsMissingChunks);
+    }
+
     public boolean isComplete() {
         return tableIndex == tableWriters.size() && logIndex == logWriters.size();
     }

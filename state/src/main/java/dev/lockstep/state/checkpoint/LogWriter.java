@@ -3,6 +3,7 @@ package dev.lockstep.state.checkpoint;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.chunk.Chunk;
+import dev.lockstep.state.chunk.MissingChunks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +43,18 @@ final class LogWriter {
         }
         upcomingKeptRuns = new ArrayDeque<>(keptRuns);
         sequence = capture.log().getFirstSequence();
+    }
+
+    /** Returns whether a chunk that a restore has yet to load is in no kept run, so that it would have to be read. */
+    boolean needsMissingChunks() {
+        MissingChunks missing = capture.log().getMissingChunks();
+        long keptLimit = missing.fromSequence();
+        for (ChunkRun run : keptRuns) {
+            if (run.fromSequence() <= keptLimit) {
+                keptLimit = Math.max(keptLimit, run.toSequence());
+            }
+        }
+        return keptLimit < missing.toSequence();
     }
 
     /** Writes up to one part, and returns whether the log is complete. */
@@ -107,7 +120,9 @@ final class LogWriter {
 
     /** A short last run is rewritten with the chunks that follow it, so that a slow table has few parts. */
     private boolean isShortTail(ChunkRun run, List<ChunkRun> baseRuns) {
+        MissingChunks missing = capture.log().getMissingChunks();
         return run.equals(baseRuns.getLast())
+                && (missing.isEmpty() || run.fromSequence() >= missing.toSequence())
                 && run.part().sizeBytes() < PartBuffer.TARGET_PART_BYTES
                 && run.toSequence() < capture.sequenceLimit();
     }

@@ -243,6 +243,41 @@ class CheckpointTest {
     }
 
     @Test
+    void extendsCheckpointWhoseChunksAreNotLoaded() {
+        ShardRange range = new ShardRange(0, 1);
+        StateStore original = createStore();
+        original.beginStep(1);
+        for (int index = 0; index < 21; index++) {
+            original.openLog("log").append(new Chunk(1, index, new byte[300_000]));
+        }
+        CheckpointManifest base =
+                partStore.writeCheckpoint(new CheckpointWriter(original, range, null, new byte[0]), () -> {});
+        StateStore loading = createStore();
+        CheckpointRestorer restorer = new CheckpointRestorer(loading, range, List.of(base));
+        restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
+        PartQueue deferred = restorer.getDeferredParts();
+        deferred.acceptPart(partStore.readPart(deferred.getParts().getFirst()));
+        loading.beginStep(2);
+        loading.openLog("log").replace(0, new Chunk(2, 0, new byte[10]));
+        loading.openLog("log").append(new Chunk(1, 21, new byte[10]));
+
+        CheckpointWriter increment = new CheckpointWriter(loading, range, base, new byte[0]);
+        assertThat(increment.needsDeferredParts()).isFalse();
+        ChunkLog restored = restore(range, List.of(partStore.writeCheckpoint(increment, () -> {})))
+                .openLog("log");
+
+        assertThat(restored.getRowCount()).isEqualTo(23);
+        for (int sequence = 0; sequence < 22; sequence++) {
+            assertThat(restored.read(sequence, 2).sortKey()).isEqualTo(sequence);
+            assertThat(restored.getRowCount(sequence)).isEqualTo(sequence == 0 ? 2 : 1);
+        }
+        loading.beginStep(3);
+        try (CheckpointWriter full = new CheckpointWriter(loading, range, null, new byte[0])) {
+            assertThat(full.needsDeferredParts()).isTrue();
+        }
+    }
+
+    @Test
     void rejectsCorruptPartsAndManifestsAndMissingShards() {
         StateStore store = createStore();
         runStep(List.of(store), new Random(1), 100);

@@ -53,7 +53,13 @@ final class ShardUpload {
     void start(@Nullable CheckpointManifest base) {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
         nextTaskNanos = blobs.getWriteStartNanos();
-        thread.getLoadCompletion().thenRun(this::scheduleTask);
+        thread.runSlices(() -> Optional.of(writer != null && writer.needsDeferredParts()), mustWait -> {
+            if (mustWait) {
+                thread.getLoadCompletion().thenRun(this::scheduleTask);
+            } else {
+                scheduleTask();
+            }
+        });
     }
 
     long getWrittenBytes() {

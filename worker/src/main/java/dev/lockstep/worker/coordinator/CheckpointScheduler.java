@@ -136,7 +136,6 @@ final class CheckpointScheduler {
         ReplicaStatus writer = health.findReplica(serving, group.getFirst());
         return writer != null
                 && health.isKeepingUp(serving, group.getFirst())
-                && writer.loadingTimestamp() == 0
                 && writer.checkpointTimestamp() == checkpoint.timestamp()
                 && writer.completedTimestamp() > requestTimestamp + FLAG_DELAY_MILLIS;
     }
