@@ -138,11 +138,11 @@ public final class SequencerNode {
         }
     }
 
-    /** Spaces the timestamps further apart during this term, so that a worker that is behind can gain on the others. */
-    public void setLeavingSlack(boolean isLeavingSlack) {
+    /** Spaces timestamps so that a worker which replays a step in at most {@code millis} catches up; 0 ends that. */
+    public void setReplayStepMillis(int millis) {
         Leadership leader = getLeadership();
         if (leader != null) {
-            leader.getIssuer().setLeavingSlack(isLeavingSlack);
+            leader.getIssuer().setReplayStepMillis(millis);
         }
     }
 

@@ -371,15 +371,16 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private UploadSchedule getUploadSchedule() {
         UploadSchedule schedule = UploadSchedule.forGroup(
-                groupIndex,
-                layout.getGroupCount(),
-                context.sequencers()
-                        .getLogClient()
-                        .getPlacement()
-                        .getView()
-                        .members()
-                        .size(),
-                context.configuration().checkpointBytesPerSecond());
+                        groupIndex,
+                        layout.getGroupCount(),
+                        context.sequencers()
+                                .getLogClient()
+                                .getPlacement()
+                                .getView()
+                                .members()
+                                .size(),
+                        context.configuration().checkpointBytesPerSecond())
+                .withThrottle(topology.isDegraded());
         return topology.isCheckpointAwaited() ? schedule.withoutDelay() : schedule;
     }
 

@@ -43,7 +43,7 @@ final class Pacer {
     private long lastIssueMillis;
     private long stepStartMillis;
     private long stepMillis;
-    private boolean isLeavingSlack;
+    private long replayStepMillis;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -77,9 +77,11 @@ final class Pacer {
     /**
      * A worker that is behind repeats the same steps at the same speed, so it gains nothing while they follow each other
      * without a gap. With slack, steps are larger, which makes them cheaper for each transaction, and have gaps.
+     *
+     * @param millis how long such a worker takes for a step at most, or 0 if there is none
      */
-    void setLeavingSlack(boolean leavesSlack) {
-        isLeavingSlack = leavesSlack;
+    void setReplayStepMillis(int millis) {
+        replayStepMillis = millis;
     }
 
     void recordIssue() {
@@ -121,7 +123,7 @@ final class Pacer {
         long inputIntervalMillis =
                 isSynchronous ? Math.ceilDiv(intervalMillis, SYNCHRONOUS_INTERVAL_DIVISOR) : intervalMillis;
         long minIntervalMillis =
-                isLeavingSlack && !isCatchingUp ? getSlackIntervalMillis(inputIntervalMillis) : inputIntervalMillis;
+                Math.max(inputIntervalMillis, isCatchingUp ? 0 : getSlackIntervalMillis(inputIntervalMillis));
         long dueMillis =
                 lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
         if (backlogBytesByTimestamp.isEmpty()) {
@@ -132,6 +134,7 @@ final class Pacer {
 
     private long getSlackIntervalMillis(long inputIntervalMillis) {
         long slackMillis = Math.max(SLACK_INTERVAL_FACTOR * inputIntervalMillis, stepMillis + stepMillis / 2);
-        return Math.min(slackMillis, Math.max(intervalMillis, stepMillis) + MAX_SLACK_MILLIS);
+        long neededMillis = Math.min(slackMillis, replayStepMillis + replayStepMillis / 2);
+        return Math.min(neededMillis, Math.max(intervalMillis, stepMillis) + MAX_SLACK_MILLIS);
     }
 }

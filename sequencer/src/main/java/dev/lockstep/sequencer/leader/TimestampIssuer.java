@@ -113,8 +113,8 @@ public final class TimestampIssuer {
         issueWhenDue();
     }
 
-    public void setLeavingSlack(boolean isLeavingSlack) {
-        pacer.setLeavingSlack(isLeavingSlack);
+    public void setReplayStepMillis(int millis) {
+        pacer.setReplayStepMillis(millis);
     }
 
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */

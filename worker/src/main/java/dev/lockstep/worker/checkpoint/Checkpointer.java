@@ -71,7 +71,7 @@ public final class Checkpointer implements AutoCloseable {
             this.loggedFailureId = loggedFailureId;
         }
 
-        void start(long attemptBytesPerSecond) {
+        void start(UploadSchedule upload) {
             int threadCount = source.threads.size();
             for (int index = 0; index < threadCount; index++) {
                 int shardIndex = source.groupIndex * threadCount + index;
@@ -79,7 +79,7 @@ public final class Checkpointer implements AutoCloseable {
                         environment,
                         access,
                         source.threads.get(index),
-                        attemptBytesPerSecond / threadCount,
+                        upload.withRate(upload.bytesPerSecond() / threadCount),
                         manifest -> {
                             shardManifests.put(shardIndex, manifest);
                             saveManifestIfComplete();
@@ -206,7 +206,8 @@ public final class Checkpointer implements AutoCloseable {
         source.history.sealChunk();
         if (isWriter) {
             attempt = new Attempt(timestamp, checksum, loggedFailureId);
-            attempt.start(upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1));
+            attempt.start(upload.withRate(
+                    upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
         } else {
             source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
         }

@@ -23,7 +23,7 @@ final class ShardUpload {
     private final Environment environment;
     private final BlobAccess blobs;
     private final ShardThread thread;
-    private final long bytesPerSecond;
+    private final UploadSchedule schedule;
     private final Consumer<CheckpointManifest> receiver;
     private final Map<Integer, byte[]> locators = new TreeMap<>();
     private @Nullable CheckpointWriter completeWriter;
@@ -40,12 +40,12 @@ final class ShardUpload {
             Environment environment,
             BlobAccess blobs,
             ShardThread thread,
-            long bytesPerSecond,
+            UploadSchedule schedule,
             Consumer<CheckpointManifest> receiver) {
         this.environment = environment;
         this.blobs = blobs;
         this.thread = thread;
-        this.bytesPerSecond = bytesPerSecond;
+        this.schedule = schedule;
         this.receiver = receiver;
     }
 
@@ -118,7 +118,9 @@ final class ShardUpload {
         for (byte[] part : slices.parts) {
             int index = partCount++;
             writtenBytes += part.length;
-            long durationNanos = part.length * 1_000_000_000L / bytesPerSecond;
+            long durationNanos = part.length
+                    * 1_000_000_000L
+                    / schedule.getBytesPerSecond(environment.getClock().getNanos() - blobs.getWriteStartNanos());
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
             blobs.writeUntilDone(part, BlobKind.CHECKPOINT, blob -> {
                 locators.put(index, GroupManifest.LOCATOR_CODEC.encode(blob));

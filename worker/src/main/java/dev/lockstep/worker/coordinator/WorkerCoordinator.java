@@ -213,7 +213,7 @@ public final class WorkerCoordinator {
             return;
         }
         health.refresh(topology);
-        sequencer.setLeavingSlack(health.hasRecoveringReplica(topology));
+        sequencer.setReplayStepMillis(health.getReplayStepMillis(topology));
         decideFailures();
         if (isCommitting) {
             return;
@@ -282,6 +282,9 @@ public final class WorkerCoordinator {
                 || rescaler.isWaitingForCheckpoint(topology, serving);
         next = next.withCheckpointAwaited(
                 isUrgent || (topology.isCheckpointAwaited() && health.hasRecoveringReplica(topology)));
+        // A change reaches all workers, and a large cluster would have too many.
+        next = next.withDegraded(serving.getGroupCount() <= GroupTree.FAN_OUT
+                && !serving.getWorkers().stream().allMatch(worker -> health.isKeepingUp(serving, worker)));
         if (next.equals(topology)
                 && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp(), isUrgent)) {
             sequencer.requestCheckpoint();

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.HeartbeatTable;
@@ -178,6 +179,27 @@ final class WorkerHealth {
                         .anyMatch(worker -> findReplica(layout, worker) != null
                                 && !isStraggler(worker)
                                 && !isWithinLag(layout, worker, SLACK_LAG_MILLIS)));
+    }
+
+    /**
+     * Returns how long a recovering replica takes for a step at most, or 0 if there is none. In the serving layout it finds the
+     * messages of the other groups waiting, so only the active time counts. A pending layout has exchanges of its own.
+     */
+    int getReplayStepMillis(Topology topology) {
+        Layout serving = topology.serving();
+        if (serving == null || !hasRecoveringReplica(topology)) {
+            return 0;
+        }
+        if (topology.pending() != null) {
+            return Integer.MAX_VALUE;
+        }
+        long activeMicros = serving.getWorkers().stream()
+                .filter(worker -> !isStraggler(worker))
+                .map(worker -> findReplica(serving, worker))
+                .mapToLong(replica -> replica == null ? 0 : replica.activeMicros())
+                .max()
+                .orElse(0);
+        return Ints.saturatedCast(Math.ceilDiv(activeMicros, 1_000));
     }
 
     boolean isRunning(Layout layout, Address worker) {

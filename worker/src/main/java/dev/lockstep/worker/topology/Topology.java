@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     new one and has not caught up yet
  * @param seal null until a gateway has reported its frontier
  * @param viewFailures the committed failures that were not logged before {@code checkpoint}
+ * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
  */
 public record Topology(
         long version,
@@ -41,7 +42,8 @@ public record Topology(
         List<OperatorFailure> operatorFailures,
         boolean isCheckpointAwaited,
         @Tag(11) @Nullable OutputSeal seal,
-        @Tag(12) List<ViewFailure> viewFailures) {
+        @Tag(12) List<ViewFailure> viewFailures,
+        @Tag(13) boolean isDegraded) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -54,7 +56,8 @@ public record Topology(
             List.of(),
             false,
             null,
-            List.of());
+            List.of(),
+            false);
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
@@ -87,6 +90,10 @@ public record Topology(
 
     public Topology withViewFailure(ViewFailure added) {
         return copyWith(draft -> draft.viewFailures.add(added));
+    }
+
+    public Topology withDegraded(boolean degraded) {
+        return copyWith(draft -> draft.isDegraded = degraded);
     }
 
     public Topology withCheckpointAwaited(boolean isAwaited) {
@@ -132,7 +139,8 @@ public record Topology(
                 List.copyOf(draft.operatorFailures),
                 draft.isCheckpointAwaited,
                 draft.seal,
-                List.copyOf(draft.viewFailures));
+                List.copyOf(draft.viewFailures),
+                draft.isDegraded);
     }
 
     /** A mutable copy of the components. */
@@ -158,5 +166,6 @@ public record Topology(
         Checkpoint checkpoint = checkpoint();
         WithheldSnapshots withheldSnapshots = withheldSnapshots();
         boolean isCheckpointAwaited = isCheckpointAwaited();
+        boolean isDegraded = isDegraded();
     }
 }

@@ -9,8 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class UploadScheduleTest {
     @Test
+    void throttlesOnlyTheStartOfAnUpload() {
+        UploadSchedule schedule = UploadSchedule.forGroup(0, 2, 3, 100);
+
+        assertThat(schedule.getBytesPerSecond(0)).isEqualTo(100);
+        assertThat(schedule.withThrottle(true).getBytesPerSecond(0)).isEqualTo(25);
+        assertThat(schedule.withThrottle(true)
+                        .getBytesPerSecond(Duration.ofSeconds(11).toNanos()))
+                .isEqualTo(100);
+    }
+
+    @Test
     void uploadsTheOnlyGroupAtOnceAndAtTheFullRate() {
-        assertThat(UploadSchedule.forGroup(0, 1, 3, 1_000)).isEqualTo(new UploadSchedule(Duration.ZERO, 1_000));
+        assertThat(UploadSchedule.forGroup(0, 1, 3, 1_000)).isEqualTo(new UploadSchedule(Duration.ZERO, 1_000, false));
     }
 
     @Test
