@@ -42,7 +42,11 @@ class SlowRestoreTest {
     @Test
     void restoresAgainIfMessagesAreCorruptOnAllDisks() {
         startSlowRestore();
-        neighbors.forEach(node -> assertThat(node.getDisk().corruptRandomFile()).isTrue());
+        // Either neighbor supplies what the other has lost, so all of their few files must be corrupt.
+        for (int flipCount = 0; flipCount < 500; flipCount++) {
+            neighbors.forEach(
+                    node -> assertThat(node.getDisk().corruptRandomFile()).isTrue());
+        }
         restarted.setComputeDelay(Duration.ofMillis(3));
         resumeRestore();
 
