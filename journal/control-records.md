@@ -23,6 +23,14 @@ where the log says.
 Sealing each timestamp before publishing it would make even failures final under double faults, for one more Raft round trip in the
 visible latency. Instead gateways check their own frontier, and end a feed that would mix two outcomes.
 
+## A limit that only the pending layout meets
+
+Rejecting every proposal of a pending layout kept the view, but the rescaling restarted forever: simulation seeds 303, 387, 471 and 489
+never switched layouts. Dropping the view in the simulation only hid that. Committing the failure at the proposed timestamp would reach
+back over published output, and a timestamp chosen ahead by the coordinator can pass before the commit arrives. So the failure is
+committed without a timestamp and gets that of its control record. The first failure only restarts the rescaling, because a newer
+checkpoint skips a single large transaction.
+
 ## The checksum
 
 One running sum over all deltas diverges for good when two replicas stop a view at different moments. Sums per view, with a hash of the

@@ -70,6 +70,53 @@ class FinalityTest {
     }
 
     @Test
+    void finishesDrainBySuspendingViewAtANewTimestamp() {
+        try (TestCluster cluster = new TestCluster(7, 4, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            long startTimestamp = cluster.getClient().getPublishedTimestamp();
+            insertRows(cluster);
+            List<String> published = summarizeHistory(cluster, startTimestamp);
+            drainTwoWorkers(cluster);
+            for (int batchIndex = 1; cluster.getStatus().groupCount() == 2; batchIndex++) {
+                assertThat(batchIndex).isLessThan(200);
+                submitRows(cluster, batchIndex);
+                cluster.simulation.runFor(Duration.ofMillis(100));
+            }
+            cluster.runForSeconds(2);
+
+            List<ViewError> errors = cluster.getClient().getPublished().errors();
+            assertThat(errors)
+                    .singleElement()
+                    .extracting(ViewError::getMessage)
+                    .asString()
+                    .contains("max_join_rows=8000");
+            long failureTimestamp = errors.getFirst().failure().timestamp();
+            assertThat(cluster.waitFor(cluster.getClient()
+                            .getWorkers()
+                            .readHistory(ViewSelection.EMPTY, startTimestamp, 16 << 20)))
+                    .anyMatch(output -> output.timestamp() == failureTimestamp)
+                    .allMatch(output -> output.errors().isEmpty() == (output.timestamp() < failureTimestamp));
+            assertThat(summarizeHistory(cluster, startTimestamp)).containsSequence(published);
+            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(1_000);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void keepsViewIfANewerCheckpointLetsTheDrainFinish() {
+        try (TestCluster cluster = new TestCluster(8, 4, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            insertRows(cluster);
+            drainTwoWorkers(cluster);
+            cluster.waitUntil(status -> status.groupCount() == 1);
+            cluster.runForSeconds(2);
+
+            assertThat(cluster.waitFor(cluster.getClient().scanPairs("pairs"))).isEqualTo(PAIR_ROWS);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
     void keepsViewThatOneReplicaCanCompute() {
         try (TestCluster cluster = new TestCluster(2, 2)) {
             SimulatedNode limited = cluster.getWorkers().getFirst();
@@ -187,13 +234,27 @@ class FinalityTest {
                         method.getReturnType() == Clock.class ? clock : method.invoke(environment, arguments));
     }
 
+    private static void drainTwoWorkers(TestCluster cluster) {
+        for (SimulatedNode worker : cluster.getWorkers().subList(0, 2)) {
+            cluster.waitFor(cluster.getClient().getWorkers().getCoordinator().setDraining(worker.getAddress(), true));
+        }
+    }
+
     private static void insertRows(TestCluster cluster) {
+        submitRows(cluster, 0);
+        cluster.runForSeconds(1);
+    }
+
+    /** Inserts 1,000 rows with 100 join keys that no other {@code batchIndex} has. */
+    private static void submitRows(TestCluster cluster, long batchIndex) {
         cluster.waitFor(cluster.getClient().submitChanges((catalog, builder) -> {
             for (int id = 0; id < 1_000; id++) {
-                builder.addChange(ChangeShape.forInsert(catalog.getTable("a").definition()), id, id % 100);
+                builder.addChange(
+                        ChangeShape.forInsert(catalog.getTable("a").definition()),
+                        batchIndex * 1_000 + id,
+                        batchIndex * 100 + id % 100);
             }
         }));
-        cluster.runForSeconds(1);
     }
 
     private static List<String> summarizeHistory(TestCluster cluster, long afterTimestamp) {

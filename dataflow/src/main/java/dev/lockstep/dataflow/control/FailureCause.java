@@ -16,12 +16,19 @@ public record FailureCause(long id, long timestamp, long catalogVersion, String 
     /** The id of a failure that a shard has proposed. */
     public static final long UNCOMMITTED = Long.MAX_VALUE;
 
+    /** The timestamp of a committed failure that takes effect only at the timestamp of its control record. */
+    public static final long DEFERRED = Long.MAX_VALUE;
+
     /** Stands for a failure in release 0.1.0, which did not store the cause. */
     public static final FailureCause UNRECORDED =
             new FailureCause(0, 0, 0, "it exceeded a limit on its state or output size", false);
 
     public FailureCause withId(long newId) {
         return new FailureCause(newId, timestamp, catalogVersion, message, isOutdated);
+    }
+
+    public FailureCause withTimestamp(long newTimestamp) {
+        return new FailureCause(id, newTimestamp, catalogVersion, message, isOutdated);
     }
 
     public void writeTo(ByteWriter writer) {

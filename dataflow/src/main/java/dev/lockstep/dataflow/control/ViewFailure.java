@@ -16,6 +16,15 @@ public record ViewFailure(FailureCause cause, List<Integer> viewIds, Set<String>
         return new ViewFailure(cause.withId(id), viewIds, stateNames);
     }
 
+    public boolean isDeferred() {
+        return cause.timestamp() == FailureCause.DEFERRED;
+    }
+
+    /** Returns a failure of the same views at its control record. It names no operators, because the plan may change until then. */
+    public ViewFailure toDeferred() {
+        return new ViewFailure(cause.withTimestamp(FailureCause.DEFERRED), viewIds, Set.of());
+    }
+
     public void writeTo(ByteWriter writer) {
         cause.writeTo(writer);
         writer.writeIntList(viewIds).writeList(List.copyOf(stateNames), (name, names) -> names.writeString(name));

@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.plan.catalog.Catalog;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,7 @@ public final class FailureTracker {
 
     /** Applies the failures of a control record, at the start of its timestamp. */
     public void logFailures(List<ViewFailure> failures) {
-        failures.forEach(this::addFailure);
+        failures.forEach(failure -> addFailure(failure.isDeferred() ? resolveDeferredFailure(failure) : failure));
         failures.forEach(
                 failure -> loggedId = Math.max(loggedId, failure.cause().id()));
         logCauses(cause -> cause.id() != 0 && cause.id() <= loggedId);
@@ -111,6 +112,16 @@ public final class FailureTracker {
         views.putAll(unloggedViews);
         views.keySet().removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null);
         return views;
+    }
+
+    /** Returns {@code failure} at the current timestamp, without the views that have since been dropped or rebuilt. */
+    private ViewFailure resolveDeferredFailure(ViewFailure failure) {
+        Catalog catalog = plans.getLatestCatalog();
+        List<Integer> viewIds = failure.viewIds().stream()
+                .filter(viewId -> catalog.getPhysicalPlan().findSink(viewId) != null
+                        && catalog.getCreationVersion(viewId) <= failure.cause().catalogVersion())
+                .toList();
+        return new ViewFailure(failure.cause().withTimestamp(shard.store().getTimestamp()), viewIds, Set.of());
     }
 
     private void addView(int viewId, FailureCause cause) {

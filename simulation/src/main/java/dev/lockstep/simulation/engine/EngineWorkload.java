@@ -20,8 +20,6 @@ import java.util.stream.LongStream;
 
 /** The real sequencers, log nodes, workers and gateway cores, with producers, readers, subscribers and DDL. */
 public final class EngineWorkload implements Workload {
-    private static final Duration LIMITED_VIEW_LIFETIME = Duration.ofSeconds(35);
-
     private final Simulation simulation;
     private final EngineShape shape;
     private final SimulatedCluster cluster;
@@ -82,11 +80,8 @@ public final class EngineWorkload implements Workload {
         switch (shape.resizing()) {
             case NONE -> {}
             case AT_RANDOM_MOMENTS -> operator.scheduleOperations();
-            case SWITCHING_LAYOUTS_AT_FIRST_FAULTS -> {
-                // A rescaling does not give up a view that only the new layout's limits are too low for.
-                simulation.schedule(LIMITED_VIEW_LIFETIME, () -> schemaChanger.setHasLimitedView(false));
+            case SWITCHING_LAYOUTS_AT_FIRST_FAULTS ->
                 operator.approachLayoutSwitch(shape.coordinator().replicaCount());
-            }
         }
     }
 

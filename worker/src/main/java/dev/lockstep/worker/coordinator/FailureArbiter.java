@@ -8,6 +8,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A silent replica is not awaited. Should it have published the timestamp, those rows were right, and the gateways end the
  * feeds that could otherwise mix the two outcomes.
+ *
+ * <p>A pending layout computes timestamps that the serving one publishes. A view that stops two attempts at a rescaling therefore
+ * fails at a new timestamp, and the next attempt starts from a checkpoint after that.
  */
 public final class FailureArbiter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FailureArbiter.class);
@@ -40,6 +44,9 @@ public final class FailureArbiter {
     private final WorkerHealth health;
     private final Map<Proposal, CompletableFuture<Verdict>> verdicts = new LinkedHashMap<>();
 
+    /** By view id, the first pending generation after the serving one that could not compute the view. */
+    private final Map<Integer, Long> failedGenerations = new HashMap<>();
+
     FailureArbiter(WorkerHealth health) {
         this.health = health;
     }
@@ -54,6 +61,7 @@ public final class FailureArbiter {
 
     /** Answers the proposals that {@code topology} decides, and returns it with the next failure to commit, if there is one. */
     Topology decideProposals(Topology topology) {
+        recordPendingFailures(topology);
         for (Proposal proposal : List.copyOf(verdicts.keySet())) {
             boolean hasNews = topology.viewFailures().stream()
                     .anyMatch(failure -> failure.cause().id() > proposal.request.proposal.knownId());
@@ -63,7 +71,12 @@ public final class FailureArbiter {
         }
         for (Proposal proposal : verdicts.keySet()) {
             ViewFailure failure = proposal.request.proposal.failure();
-            if (failure.cause().isOutdated()
+            if (isPendingFailure(topology, proposal.request)) {
+                if (isDraining(topology)
+                        || listPeers(topology, proposal).allMatch(peer -> hasProposed(peer, proposal.request))) {
+                    return deferFailure(topology, failure);
+                }
+            } else if (failure.cause().isOutdated()
                     || listPeers(topology, proposal).noneMatch(peer -> isAwaited(topology, peer, proposal.request))) {
                 LOGGER.warn(
                         "Suspending viewIds={} at timestamp={}: {}",
@@ -76,11 +89,61 @@ public final class FailureArbiter {
         return topology;
     }
 
+    private void recordPendingFailures(Topology topology) {
+        failedGenerations
+                .values()
+                .removeIf(generation ->
+                        generation <= requireNonNull(topology.serving()).generation());
+        for (Proposal proposal : verdicts.keySet()) {
+            Request request = proposal.request;
+            if (isPendingFailure(topology, request)) {
+                request.proposal
+                        .failure()
+                        .viewIds()
+                        .forEach(viewId -> failedGenerations.putIfAbsent(viewId, request.generation));
+            }
+        }
+    }
+
+    /** Returns whether {@code request} reports a limit at which the pending layout cannot continue. */
+    private static boolean isPendingFailure(Topology topology, Request request) {
+        Layout pending = topology.pending();
+        return pending != null
+                && pending.generation() == request.generation
+                && request.proposal.isRequired()
+                && !request.proposal.failure().cause().isOutdated();
+    }
+
+    /** A drain has priority over a view, even if only one replica of the pending layout cannot compute it. */
+    private static boolean isDraining(Topology topology) {
+        return requireNonNull(topology.serving()).getWorkers().stream().anyMatch(topology.drainingWorkers()::contains);
+    }
+
+    private static Topology deferFailure(Topology topology, ViewFailure failure) {
+        LOGGER.warn(
+                "Suspending viewIds={}, which the pending layout cannot compute: {}",
+                failure.viewIds(),
+                failure.cause().message());
+        return topology.withLayouts(requireNonNull(topology.serving()), null, topology.retiring())
+                .withViewFailure(failure.toDeferred().withId(topology.version() + 1));
+    }
+
+    /** A view's first failure is rejected, because a newer checkpoint may skip the only timestamp that exceeds the limit. */
+    private boolean isPendingFailureRejected(Topology topology, Proposal proposal) {
+        Request request = proposal.request;
+        return request.proposal.failure().viewIds().stream()
+                        .allMatch(viewId -> requireNonNull(failedGenerations.get(viewId)) == request.generation)
+                || (!isDraining(topology) && hasPeerFinished(topology, proposal));
+    }
+
     /** A worker with other semantics could never join if its proposal needed the agreement of its peer. */
     private boolean isRejected(Topology topology, Proposal proposal) {
         Request request = proposal.request;
         if (request.proposal.failure().cause().isOutdated()) {
             return topology.getLayouts().stream().noneMatch(layout -> layout.generation() == request.generation);
+        }
+        if (isPendingFailure(topology, request)) {
+            return isPendingFailureRejected(topology, proposal);
         }
         Layout serving = topology.serving();
         return serving == null
@@ -89,19 +152,21 @@ public final class FailureArbiter {
                 || request.getTimestamp() <= topology.checkpoint().timestamp()
                 || (!request.proposal.isRequired()
                         && request.getTimestamp() <= topology.getSeal().timestamp())
-                || listPeers(topology, proposal)
-                        .map(peer -> health.findReplica(serving, peer))
-                        .anyMatch(replica -> replica != null
-                                && replica.phase() == ReplicaStatus.Phase.RUNNING
-                                && replica.completedTimestamp() >= request.getTimestamp());
+                || hasPeerFinished(topology, proposal);
+    }
+
+    private boolean hasPeerFinished(Topology topology, Proposal proposal) {
+        return listPeers(topology, proposal)
+                .map(peer -> health.findReplica(getLayout(topology, proposal), peer))
+                .anyMatch(replica -> replica != null
+                        && replica.phase() == ReplicaStatus.Phase.RUNNING
+                        && replica.completedTimestamp() >= proposal.request.getTimestamp());
     }
 
     /** For a published timestamp, any peer that may yet reproduce it is awaited. */
     private boolean isAwaited(Topology topology, Address peer, Request request) {
         Layout serving = requireNonNull(topology.serving());
-        if (verdicts.keySet().stream()
-                .anyMatch(
-                        other -> other.worker.equals(peer) && other.request.getTimestamp() == request.getTimestamp())) {
+        if (hasProposed(peer, request)) {
             return false;
         }
         return request.getTimestamp() <= topology.getSeal().timestamp()
@@ -109,9 +174,21 @@ public final class FailureArbiter {
                 : health.isKeepingUp(serving, peer);
     }
 
+    private boolean hasProposed(Address peer, Request request) {
+        return verdicts.keySet().stream()
+                .anyMatch(other -> other.worker.equals(peer)
+                        && other.request.generation == request.generation
+                        && other.request.getTimestamp() == request.getTimestamp());
+    }
+
+    private static Layout getLayout(Topology topology, Proposal proposal) {
+        return requireNonNull(
+                topology.isServing(proposal.request.generation) ? topology.serving() : topology.pending());
+    }
+
     private static Stream<Address> listPeers(Topology topology, Proposal proposal) {
-        Layout serving = requireNonNull(topology.serving());
-        return serving.getReplicas(serving.findGroup(proposal.worker)).stream()
+        Layout layout = getLayout(topology, proposal);
+        return layout.getReplicas(layout.findGroup(proposal.worker)).stream()
                 .filter(peer -> !peer.equals(proposal.worker));
     }
 }

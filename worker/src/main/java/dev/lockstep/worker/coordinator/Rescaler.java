@@ -1,5 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
+import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
@@ -97,6 +98,7 @@ final class Rescaler {
 
     private boolean canStart(Topology topology, Layout serving) {
         return topology.checkpoint().timestamp() != abortedCheckpointTimestamp
+                && topology.viewFailures().stream().noneMatch(ViewFailure::isDeferred)
                 && !needsNewerCheckpoint(topology, serving);
     }
 
