@@ -168,6 +168,17 @@ final class WriteOutcomeTest {
     }
 
     @Test
+    void refusesThousandsOfScansOnlyIfTheyMatchManyRows() throws SQLException {
+        server.executeScript(
+                "CREATE TABLE counters (id integer, n integer); INSERT INTO counters SELECT id, 0 FROM generate_series(1, 20000) id");
+        assertThatThrownBy(
+                        () -> server.executeScript("BEGIN;" + "UPDATE counters SET n = n + 1;".repeat(2000) + "COMMIT"))
+                .hasMessageContaining("max_write_work");
+        server.executeScript("BEGIN;" + "UPDATE counters SET n = n + 1 WHERE id < 3;".repeat(2000) + "COMMIT");
+        assertThat(server.queryRows("SELECT sum(n) FROM counters")).containsExactly("4000");
+    }
+
+    @Test
     void refusesAnUpdateBeyondTheTextLimit() throws SQLException {
         server.executeScript("CREATE TABLE notes (body text); INSERT INTO notes VALUES (repeat('x', 3000000))");
         try (Connection connection = server.connect("")) {

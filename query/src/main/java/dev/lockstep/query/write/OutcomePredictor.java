@@ -58,6 +58,7 @@ final class OutcomePredictor implements AutoCloseable {
 
         boolean readsRows;
         boolean hasUnboundedCost;
+        int scanCount;
 
         /** Whether chunks with changes of the table have been discarded, so that it cannot be evaluated. */
         boolean isDiscarded;
@@ -92,6 +93,9 @@ final class OutcomePredictor implements AutoCloseable {
     /** Notes that the transaction has a change of {@code kind}, which must precede its chunk. */
     void registerChange(TableDefinition table, ChangeKind kind) {
         TableState state = tables.computeIfAbsent(table.id(), _ -> new TableState(table));
+        if (kind.isBroadcast() && ++state.scanCount > WorkLimit.MAX_UNMETERED_SCAN_COUNT) {
+            state.hasUnboundedCost = true;
+        }
         if (kind.readsRows() && !state.readsRows) {
             state.readsRows = true;
             state.dropOverlay();

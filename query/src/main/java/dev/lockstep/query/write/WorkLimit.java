@@ -13,6 +13,9 @@ import java.util.function.Supplier;
  * be reproducible by every release, so it cannot abort by a cost model; the gateway evaluates such statements first.
  */
 final class WorkLimit {
+    /** More scanning statements on one table are metered even if each is cheap, since a row passes through all of them. */
+    static final int MAX_UNMETERED_SCAN_COUNT = 32;
+
     private static final long MAX_EXTRA_UNITS = 256 << 20;
     private static final long UNITS_PER_ROW = 512;
     private static final long UNITS_PER_BYTE = 8;
@@ -31,7 +34,7 @@ final class WorkLimit {
             if (WorkBudget.getCurrentChargedUnits() > allowedUnits) {
                 throw new AbortedException(LockstepException.format(
                         ErrorCode.LIMIT_EXCEEDED,
-                        "the transaction's expressions on table \"%s\" exceed max_write_work=%d units, about bytes processed, and would delay all views; change fewer rows at a time",
+                        "the transaction's statements on table \"%s\" exceed max_write_work=%d units, about bytes processed, and would delay all views; change fewer rows at a time",
                         table.name(),
                         MAX_EXTRA_UNITS));
             }
