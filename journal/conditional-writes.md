@@ -33,12 +33,30 @@ table for `AS OF` cannot vote, and reads the same history.
 | No strict snapshot for plain updates, and shared lookups | Three nodes killed | 2,408 | 2,131 |
 | The same | 4 cores | 2,665 | 1,588 |
 | The slack for a recovering replica scaled likewise | Three nodes killed | 2,509 | 3,059 |
+| The catalog lease (5fdbd58), with a warm-up of 5 s instead of 10 s | No faults | 3,031 | 3,359 |
+| The same | Three nodes killed | 2,583 | 2,825 |
 
 - The third step was not measured by itself, and did not close the gap under faults. The cause was the 60 ms between timestamps while a
   replica catches up.
 - On 4 cores it is slower. It was not profiled; the guess is more timestamps and more code for cold JVMs to compile.
 - One connection was expected to gain most, and did not in a run of 5 s (44 against 48). That is unexplained.
-- After these runs, writes got a [lease on the catalog](catalog-lease.md), because they could bind to a table that was already dropped.
+- Writes got a [lease on the catalog](catalog-lease.md), because they could bind to a table that was already dropped.
+  Whether the lead shrank through the lease, the shorter warm-up or other changes was not separated.
+
+One profile of each version, over 10 s on 32 cores at a load average near 80, gave 1,822 transactions/s for 0.1.0 and 1,356 for 3f11b97,
+which also ran JFR. So the vote loses whenever CPU is scarce.
+
+| Threads | CPU seconds of 0.1.0 | Of 3f11b97 |
+|---|---|---|
+| JIT compilers | 8.6 | 13.5 |
+| Event loops of all roles | 11.0 | 16.8 |
+| SQL sessions | 4.0 | 6.7 |
+| Shards | 2.0 | 6.3 |
+| All | 31.4 | 51.5 |
+
+No method had 4% of the samples by itself. Prediction took 15% of the gateway's samples, binding 12%, and the vote's rounds 15% of a worker's.
+Unused dictionaries of `ColumnCodec` were a quarter of the gateway's sampled allocation, and are now allocated on first use; the gain was not
+measured by itself. A cache of bound statements was not tried.
 
 ## Expensive expressions
 
