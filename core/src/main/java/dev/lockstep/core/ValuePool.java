@@ -104,13 +104,25 @@ public final class ValuePool {
 
     /** Loads the entries of the handles among {@code words[from..to)}, so that their cache misses overlap. */
     public void prefetchHandles(long[] words, int from, int to) {
+        if (entryCount < MIN_PREFETCHED_ENTRY_COUNT || !containsUncachedHandle(words, from, to)) {
+            return;
+        }
         long sum = 0;
-        for (int index = from; index < to && entryCount >= MIN_PREFETCHED_ENTRY_COUNT; index++) {
+        for (int index = from; index < to; index++) {
             if (Words.isHandle(words[index])) {
                 sum += loadEntry(words[index]);
             }
         }
         checksum += sum;
+    }
+
+    /** Returns whether a word is a handle beyond the first entries, which are likely to be cached. The loop vectorizes. */
+    private static boolean containsUncachedHandle(long[] words, int from, int to) {
+        long signs = 0;
+        for (int index = from; index < to; index++) {
+            signs |= ((words[index] - (Words.FIRST_HANDLE + MIN_PREFETCHED_ENTRY_COUNT)) >>> (Integer.SIZE - 1)) - 1;
+        }
+        return signs < 0;
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.lockstep.dataflow.runtime;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.codegen.ConsolidationLoop;
 import dev.lockstep.state.DeltaTable;
@@ -34,9 +33,7 @@ public final class AppendedRows {
             int slotCount = 4 * Integer.highestOneBit((to - from) / layout.getWidth() + 1);
             int[] slots = scratch.getSlotArrays().takeArray(slotCount);
             Arrays.fill(slots, 0);
-            if (!Handles.areInline(words, from, to)) {
-                pool.prefetchHandles(words, from, to);
-            }
+            pool.prefetchHandles(words, from, to);
             int end = ConsolidationLoop.forShape(valueColumns.length, shape.measureCount())
                     .consolidateRows(words, from, to, slots, pool);
             scratch.getSlotArrays().returnArray(slots, slotCount);
