@@ -8,6 +8,7 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
@@ -74,6 +75,9 @@ final class CrossingLog {
     /** Stores the rows that were added; it is called once per step. */
     void storeStep() {
         runs.sort(Comparator.comparingLong(Run::crossing));
+        Scratch scratch = shard.scratch();
+        Batch entries = scratch.allocateBatch(ROWS_COLUMN + 1);
+        int[] rowIds = scratch.allocateIndexes();
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
             Batches.appendRange(stepRows, run.from(), run.count(), crossingRows);
@@ -81,23 +85,47 @@ final class CrossingLog {
                 writer.clear();
                 codec.encodeBatch(crossingRows, pool, writer);
                 crossingRows.clear();
-                int row = table.findOrInsert(
-                        new long[] {run.crossing(), shard.store().getTimestamp(), origin});
-                table.set(row, ROWS_COLUMN, pool.intern(writer.getArray(), 0, writer.getSize()));
+                long handle = pool.intern(writer.getArray(), 0, writer.getSize());
+                entries.appendRow(new long[] {run.crossing(), shard.store().getTimestamp(), origin, handle}, 1);
+            }
+            if (index + 1 == runs.size() || entries.getRowCount() == Scratch.CHUNK_ROWS) {
+                table.findOrInsertAll(entries.getColumns(), entries.getRowCount(), rowIds);
+                for (int entry = 0; entry < entries.getRowCount(); entry++) {
+                    table.set(rowIds[entry], ROWS_COLUMN, entries.getWord(ROWS_COLUMN, entry));
+                }
+                entries.clear();
             }
         }
         runs.clear();
         stepRows.clear();
     }
 
-    /** Moves one step's rows with this crossing to {@code rows}, and returns false if there were none left. */
-    boolean takeRows(long crossing, Batch rows) {
-        int row = table.findGroup(new long[] {crossing});
-        if (row == RowTable.ABSENT) {
-            return false;
+    /**
+     * Moves the rows of {@code crossings[0..count)} to {@code rows}, with the cache misses of their entries overlapped.
+     *
+     * @param crossings at most a chunk of distinct crossings; the array is overwritten
+     * @param listener runs after each entry, and may empty {@code rows}
+     */
+    void takeRows(long[] crossings, int count, Batch rows, Runnable listener) {
+        int[] rowIds = shard.scratch().allocateIndexes();
+        long[] handles = shard.scratch().allocateColumn();
+        for (int remainingCount = count; remainingCount > 0; ) {
+            table.findGroups(new long[][] {crossings}, remainingCount, rowIds);
+            int foundCount = 0;
+            for (int index = 0; index < remainingCount; index++) {
+                if (rowIds[index] != RowTable.ABSENT) {
+                    crossings[foundCount] = crossings[index];
+                    rowIds[foundCount] = rowIds[index];
+                    handles[foundCount++] = table.get(rowIds[index], ROWS_COLUMN);
+                }
+            }
+            pool.prefetchHandles(handles, 0, foundCount);
+            for (int index = 0; index < foundCount; index++) {
+                codec.decodeBatch(new ByteReader(pool.getBytes(handles[index])), rows, pool);
+                listener.run();
+            }
+            table.removeAll(rowIds, foundCount);
+            remainingCount = foundCount;
         }
-        codec.decodeBatch(new ByteReader(pool.getBytes(table.get(row, ROWS_COLUMN))), rows, pool);
-        table.remove(row);
-        return true;
     }
 }

@@ -93,16 +93,32 @@ public final class TemporalFilterOperator extends StreamOperator {
     @Override
     protected void flush() {
         log.storeStep();
-        while (!crossings.isEmpty() && crossings.firstLong() <= getTimestamp()) {
-            long crossing = crossings.firstLong();
-            crossings.remove(crossing);
-            while (log.takeRows(crossing, crossedRows) || takeIndexedRows(crossing)) {
-                if (crossedRows.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
-                    emitCrossedRows();
+        while (hasDueCrossing()) {
+            long mark = scratch.getMark();
+            long[] dueCrossings = scratch.allocateColumn();
+            int count = 0;
+            while (count < Scratch.CHUNK_ROWS && hasDueCrossing()) {
+                long crossing = crossings.firstLong();
+                crossings.remove(crossing);
+                dueCrossings[count++] = crossing;
+                while (pendingRows.getTable().getRowCount() > 0 && takeIndexedRows(crossing)) {
+                    emitCrossedRowsIfFull();
                 }
             }
+            log.takeRows(dueCrossings, count, crossedRows, this::emitCrossedRowsIfFull);
+            scratch.release(mark);
         }
         emitCrossedRows();
+    }
+
+    private boolean hasDueCrossing() {
+        return !crossings.isEmpty() && crossings.firstLong() <= getTimestamp();
+    }
+
+    private void emitCrossedRowsIfFull() {
+        if (crossedRows.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
+            emitCrossedRows();
+        }
     }
 
     /** Stores a row for each of its future crossings, and returns whether it qualifies now. */
