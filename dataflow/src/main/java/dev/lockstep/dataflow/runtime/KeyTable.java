@@ -16,7 +16,7 @@ public final class KeyTable {
     private static final int MIN_CAPACITY = 32;
     private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private static final int SLOTS_PER_KEY = 4;
-    private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 15;
+    private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 11;
     private static final long[] NO_WORDS = {};
     private static final int[] NO_SLOTS = {};
 
@@ -112,7 +112,7 @@ public final class KeyTable {
     }
 
     private void prefetchSlots(int[] hashes, int count, int[] homeSlots) {
-        if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) {
+        if (size > 0 && slots.length >= MIN_PREFETCHED_SLOT_COUNT) {
             int shift = Integer.numberOfLeadingZeros(slots.length - 1);
             for (int row = 0; row < count; row++) {
                 homeSlots[row] = hashes[row] >>> shift;
