@@ -109,7 +109,9 @@ final class BucketTrie {
         if (bucket.children == null) {
             visitor.accept(bucket);
         } else {
-            Arrays.stream(Objects.requireNonNull(bucket.children)).forEach(child -> visitLeaves(child, visitor));
+            for (Bucket child : Objects.requireNonNull(bucket.children)) {
+                visitLeaves(child, visitor);
+            }
         }
     }
 }

@@ -15,9 +15,9 @@ import java.util.TreeMap;
  * operator that had input queues its consumers, so a timestamp never visits the views that its changes do not reach.
  */
 final class FlushQueue {
-    private static final Comparator<Vertex> ORDER = (first, second) -> first.node.stage() == second.node.stage()
-            ? Integer.compare(first.node.id(), second.node.id())
-            : Integer.compare(first.node.stage(), second.node.stage());
+    private static final Comparator<Vertex> ORDER = (first, second) -> first.stage == second.stage
+            ? Integer.compare(first.nodeId, second.nodeId)
+            : Integer.compare(first.stage, second.stage);
 
     private final Queue<Vertex> sendingVertices = new PriorityQueue<>(ORDER);
     private final Queue<Vertex> deferredVertices = new PriorityQueue<>(ORDER);
@@ -72,7 +72,7 @@ final class FlushQueue {
     }
 
     private boolean hasDueVertex(Queue<Vertex> vertices) {
-        return !vertices.isEmpty() && vertices.element().node.stage() <= finishedStage;
+        return !vertices.isEmpty() && vertices.element().stage <= finishedStage;
     }
 
     private void flushVertex(Vertex vertex) {

@@ -12,6 +12,10 @@ final class Vertex {
     final StreamOperator operator;
     final List<Vertex> inputs;
 
+    // Copies from the node, which save the flush queue a cache miss per vertex.
+    final int stage;
+    final int nodeId;
+
     /** One element for each edge to another vertex. */
     final List<Vertex> consumers = new ArrayList<>(0);
 
@@ -26,6 +30,8 @@ final class Vertex {
     /** Connects {@code operator} to its inputs, and disconnects the consumers that it had in another graph. */
     Vertex(PhysicalNode node, StreamOperator operator, List<Vertex> inputs) {
         this.node = node;
+        this.stage = node.stage();
+        this.nodeId = node.id();
         this.operator = operator;
         this.inputs = List.copyOf(inputs);
         operator.getConsumers().clear();

@@ -23,6 +23,12 @@ final class RowOrdering implements Comparator<long[]> {
     private final Key[] keys;
     private final int sortKeyCount;
 
+    /** The column of the first key if its inline words compare as numbers, which decides most comparisons; otherwise -1. */
+    private final int inlineOrderedColumn;
+
+    /** All ones if the first key is descending, otherwise 0. */
+    private final long descendingMask;
+
     /** One column of an ordering. */
     record Key(int column, WordComparator comparator, boolean isDescending, boolean areNullsFirst) {
         static Key of(int column, DataType type, boolean isDescending, boolean areNullsFirst) {
@@ -42,6 +48,8 @@ final class RowOrdering implements Comparator<long[]> {
         Stream<Key> tieBreakers = IntStream.range(0, columnTypes.size())
                 .mapToObj(column -> Key.of(column, columnTypes.get(column), false, false));
         this.keys = Stream.concat(sortKeys.stream(), tieBreakers).toArray(Key[]::new);
+        this.inlineOrderedColumn = keys.length > 0 && keys[0].comparator.isInlineOrdered() ? keys[0].column : -1;
+        this.descendingMask = keys.length > 0 && keys[0].isDescending ? -1 : 0;
     }
 
     int[] getSortColumns() {
@@ -61,6 +69,17 @@ final class RowOrdering implements Comparator<long[]> {
 
     /** Like {@link #compare}, for a left row that starts at {@code leftOffset}. */
     int compareAt(long[] left, int leftOffset, long[] right) {
+        if (inlineOrderedColumn >= 0) {
+            long leftWord = left[leftOffset + inlineOrderedColumn];
+            long rightWord = right[inlineOrderedColumn];
+            if (leftWord != rightWord && Words.isInline(leftWord) && Words.isInline(rightWord)) {
+                return (leftWord ^ descendingMask) < (rightWord ^ descendingMask) ? -1 : 1;
+            }
+        }
+        return compareAllColumns(left, leftOffset, right);
+    }
+
+    private int compareAllColumns(long[] left, int leftOffset, long[] right) {
         int order = compareKeys(left, leftOffset, right, keys.length);
         // Values such as 1.0 and 1.00 compare as equal without being identical.
         for (int column = 0; order == 0 && column < getWidth(); column++) {

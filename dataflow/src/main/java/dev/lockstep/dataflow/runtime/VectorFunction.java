@@ -35,7 +35,9 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
         OR,
         LESS,
         EQUAL,
-        NOT_DISTINCT
+        NOT_DISTINCT,
+        /** True for an operand without errors, which plans express by comparing it with itself. */
+        ERROR_CHECK
     }
 
     /** Returns the function, or null if the expression has another form. */
@@ -75,7 +77,10 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
             case NOT -> negate(operands.getFirst());
             case IS_NULL ->
                 new VectorFunction(Operation.NOT_DISTINCT, List.of(operands.getFirst(), createConstant(Words.NULL)), 0);
-            case IS_NOT_DISTINCT_FROM -> new VectorFunction(Operation.NOT_DISTINCT, operands, 0);
+            case IS_NOT_DISTINCT_FROM ->
+                operands.getFirst().equals(operands.getLast())
+                        ? new VectorFunction(Operation.ERROR_CHECK, List.of(operands.getFirst()), 0)
+                        : new VectorFunction(Operation.NOT_DISTINCT, operands, 0);
             case EQUAL -> new VectorFunction(Operation.EQUAL, operands, 0);
             case NOT_EQUAL -> negate(new VectorFunction(Operation.EQUAL, operands, 0));
             case LESS -> isOrdered ? createLess(operands) : null;
@@ -129,7 +134,7 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
         }
         int checkedCount = operand.operation == Operation.CONSTANT ? 1 : count;
         return switch (operation) {
-            case NOT_DISTINCT -> !Words.containsError(words, checkedCount);
+            case NOT_DISTINCT, ERROR_CHECK -> !Words.containsError(words, checkedCount);
             case EQUAL -> !Words.containsNullOrError(words, checkedCount);
             default -> Handles.areInline(words, 0, checkedCount);
         };
@@ -138,6 +143,7 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
     private void computeResults(long[][] inputs, int count, long[] results) {
         switch (operation) {
             case COLUMN, CONSTANT -> Arrays.fill(results, 0, count, argument);
+            case ERROR_CHECK -> Arrays.fill(results, 0, count, Words.TRUE);
             case ABS -> computeAbs(inputs[0], count, results);
             case NOT -> computeNot(inputs[0], count, results);
             case AND -> computeAnd(inputs, count, results);

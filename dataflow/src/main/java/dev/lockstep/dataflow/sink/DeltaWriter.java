@@ -23,6 +23,9 @@ final class DeltaWriter {
     private final HeapLedger.Charge charge;
     private final List<Block> blocks = new ArrayList<>(0);
 
+    /** Whether the blocks are of one chunk, and therefore in the order of their routes. */
+    private boolean areBlocksSorted = true;
+
     /** One view's encoded rows of one chunk. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Block(int route, int rowCount, long checksum, byte[] bytes) {}
@@ -47,6 +50,7 @@ final class DeltaWriter {
         if (!charge.tryAddEncodedBytes(valueBytes)) {
             return;
         }
+        areBlocksSorted = blocks.isEmpty();
         long encodedBytes = 0;
         long[] rowChecksums = scratch.allocateColumn();
         DeltaChecksum.computeByRow(rows, pool, rowChecksums);
@@ -67,7 +71,10 @@ final class DeltaWriter {
 
     /** Appends the nonempty deltas to {@code deltas}, and starts the next timestamp. */
     void takeDeltas(List<ViewDelta> deltas) {
-        blocks.sort(Comparator.comparingInt(Block::route));
+        if (!areBlocksSorted) {
+            blocks.sort(Comparator.comparingInt(Block::route));
+            areBlocksSorted = true;
+        }
         for (int from = 0, to = 0; from < blocks.size(); from = to) {
             while (to < blocks.size()
                     && blocks.get(to).route() == blocks.get(from).route()) {
