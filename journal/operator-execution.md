@@ -104,6 +104,36 @@ A reduction with a single operation is not vectorized, and nor is a loop over as
 - **Letting tables take turns by chunk**, so that a posting finds its account's joined row cached, took that join only from 547 to 500 ns,
   together with the second and third changes above.
 
+## Recovering the cost of limits
+
+Memory accounting, work budgets and the native value pool made a treasury step about 6% slower. All figures here are for
+`bench --scale 0.05 --compute-only --transactions-per-timestamp 1000` on a loaded machine, where separate runs differ by 20%.
+So a temporary build had a flag for each change and drew all flags at random every three steps, and the step's CPU time was regressed
+on the flags, over three or four runs of 4,000 steps. Flags that controlled nothing measured between -0.55% and +0.14%.
+
+| Change | Step time |
+|---|---|
+| No prefetching of words whose handles are all among the pool's first 8,192 | -1.2% |
+| `CrossingLog` stores and takes its entries in batches | -0.8% |
+| Row addresses of one region without lookups, inline keys hashed without a copy, no prefetch before the trie's gather | -0.7% |
+| Key tables prefetch from 2,048 slots on, instead of 32,768 | -0.5% |
+| Fast paths for the first sort key and for error checks, no sort of one chunk's blocks, flush order stored in the vertex | -0.4% |
+
+The last three are each near the noise. For the total, the old and the new build ran in one JVM and alternated on one core every ten
+steps. The new one took 3.9% to 6.5% less CPU time in six runs, in both orders, with a median of 4.4%. That is less than the loss.
+
+These gained nothing:
+
+- **Other prefetching.** Loading slots 32 keys ahead inside the search loop cost 8%, both ends of a row in one loop 2.8%, leaving the
+  first load of a row to the key comparison 2.3%, and every fourth line of a page 1%. Blocks of 128 keys changed nothing.
+- **Avoiding stores with data-dependent addresses**, on the wrong guess that later loads wait for them: bit masks instead of compaction,
+  unrolled sums, scatters and counting sorts, and hashing before consolidation gave -0.3% to +0.9%.
+- **Key tables** with branchless insertion, without copies on draining, or comparing only repeated keys: no change. Twice the capacity cost 0.7%.
+- **Linear search in top-k**: +0.1%. **Heap copies of the first handles' hashes**: +0.9%. **Batched reference counts**: +0.4%.
+
+`CrossingLog` writes one entry per step and millisecond, so a small scale, whose steps span more time, overstates its cost. Merging entries by
+size was not built: replicas' unconsolidated rows may differ, so their keys would too, and either replica may write the next checkpoint increment.
+
 ## What remains
 
 The profile is flat. Waiting for prefetches is about 12%, the key tables 16%, appending and consolidating join state 16%, and

@@ -1,6 +1,5 @@
 package dev.lockstep.state;
 
-import dev.lockstep.state.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,12 +38,12 @@ final class BucketTrie {
     }
 
     /** The batched form of {@link #findLeafIndex}, in place. */
-    void findLeafIndexes(int[] groupHashes, int count, Prefetcher prefetcher) {
+    void findLeafIndexes(int[] groupHashes, int count) {
         int shift = Integer.SIZE - directoryBits;
         for (int index = 0; index < count; index++) {
             groupHashes[index] >>>= shift;
         }
-        prefetcher.prefetchElements(directory, groupHashes, count);
+
         for (int index = 0; index < count; index++) {
             groupHashes[index] = directory[groupHashes[index]];
         }

@@ -170,7 +170,7 @@ public final class DeltaTable {
 
     private void appendBlock(long[][] columns, int from, int count) {
         int[] leafIndexes = hashGroupKeys(columns, from, count);
-        trie.findLeafIndexes(leafIndexes, count, buffers.prefetcher);
+        trie.findLeafIndexes(leafIndexes, count);
         for (int index = 0; index < count; index++) {
             if (leafIndexes[index] == BucketTrie.DEEPER) {
                 leafIndexes[index] =

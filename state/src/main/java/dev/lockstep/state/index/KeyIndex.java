@@ -1,5 +1,6 @@
 package dev.lockstep.state.index;
 
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
@@ -157,8 +158,11 @@ public final class KeyIndex {
         long[] states = buffers.words;
         Arrays.fill(states, 0, count, seed);
         for (int column = 0; column < width; column++) {
-            long[] words = buffers.columnHashes;
-            buffers.handles.hashAll(keyColumns[column], from, to, words, pool);
+            long[] words = keyColumns[column];
+            if (from > 0 || !Handles.areInline(words, 0, to)) {
+                words = buffers.columnHashes;
+                buffers.handles.hashAll(keyColumns[column], from, to, words, pool);
+            }
             for (int index = 0; index < count; index++) {
                 states[index] = mixHash(states[index], words[index]);
             }

@@ -167,9 +167,17 @@ public final class RowStorage {
             startReads(rows, from, to, buffers);
         }
         long[] addresses = buffers.addresses;
-        for (int index = from; index < to; index++) {
-            int row = rows[index];
-            addresses[index - from] = getAddress(row & ~(row >> (Integer.SIZE - 1)));
+        if (cache == null && baseAddresses.length == 1) {
+            long baseAddress = baseAddresses[0];
+            long stride = rowBytes;
+            for (int index = 0; index < to - from; index++) {
+                addresses[index] = baseAddress + Math.max(0, rows[from + index]) * stride;
+            }
+        } else {
+            for (int index = from; index < to; index++) {
+                int row = rows[index];
+                addresses[index - from] = getAddress(row & ~(row >> (Integer.SIZE - 1)));
+            }
         }
         if (getSizeBytes() < ProbeBuffers.MIN_PREFETCH_BYTES) {
             return;
