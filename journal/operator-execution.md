@@ -120,7 +120,8 @@ on the flags, over three or four runs of 4,000 steps. Flags that controlled noth
 | Fast paths for the first sort key and for error checks, no sort of one chunk's blocks, flush order stored in the vertex | -0.4% |
 
 The last three are each near the noise. For the total, the old and the new build ran in one JVM and alternated on one core every ten
-steps. The new one took 3.9% to 6.5% less CPU time in six runs, in both orders, with a median of 4.4%. That is less than the loss.
+steps. The new one took 3.9% to 6.5% less CPU time in six runs, in both orders, with a median of 4.4%. Compared in the same way with
+release 0.1.0, it still takes 2.9% to 3.7% more in four runs, so the loss was nearer 8%.
 
 These gained nothing:
 
