@@ -18,5 +18,55 @@ cores, TLS), with `bench --scale 1 --history 900s --duration 420s`. The history 
 | Replay, until the first new timestamp | 35 s | 24% decodes the chunks of `postings`, which also spill to disk again |
 | Catch-up | 23 s | 15% searches undo logs for key lookups |
 
-The restarted worker abandoned its restores for two reasons. Nothing pinned the checkpoint that it was reading, so its blobs were
-deleted as newer checkpoints completed. And its neighbors dropped the exchange messages before its restore of 26 s had ended.
+The restarted worker abandoned its restores because their blobs were deleted. A checkpoint was pinned only while a replica reported
+`restoring`, not while it ran and still loaded the deferred chunks. We first also blamed dropped exchange messages, because both cases
+log the same warning, but each late abandonment follows a failed blob read.
+
+## What limits a recovery
+
+All figures below are single runs on one cluster of the same shape, at 300,000 transactions/s. Its machines are virtual and their
+traffic goes through tunnels. The history grew from run to run, which is against the later ones. Both benchmarks' answers were right.
+
+| Resource | Measured |
+|---|---|
+| Network | A worker restores at 185-270 MB/s: about 4.4 GB in 22 s. Four plain TCP streams into another machine of that size reached 165 MB/s. |
+| CPU | Each shard is busy for about 6 s of those 22 s. |
+| Spill file | The seven shards waited uninterruptibly while they wrote history to one file. |
+| Replay | Steps of 20 ms replay in 0.9 of their time once the code is compiled, and in 2.2 times that while history downloads. |
+
+So a restore is bound by its bytes here. The 45% that repacks the join state is a share of CPU samples, not of time, and three times the
+read-ahead changed nothing (22 s both).
+
+## A restart of everything
+
+Each row adds to the one above.
+
+| Change | History | Checkpoint age | Restore | Then until fresh | Total | History loaded, after the restore |
+|---|---|---|---|---|---|---|
+| None (3def4fa) | 1,000 s | 7 s | 23 s | 40 s | 71 s | Not logged |
+| A spill file for each shard | 1,130 s | 6 s | 22 s | 28 s | 59 s | 25 s |
+| History loads between steps, and slowly while behind | 1,270 s | 12 s | 29 s | 25 s | 62 s | 78 s |
+| Checkpoints do not wait for it | 1,770 s | 10 s | 41 s | 24 s | 74 s | 81 s, the last 37 s without traffic |
+
+The third row had a cost that we had not foreseen: the first checkpoint came 97 s after the restore and had 1.5 GB. In the fourth it
+came after 20 s. What remains is that `postings` is unreadable for three times as long.
+
+## One worker restarts
+
+| Change | Result |
+|---|---|
+| Leases on the checkpoint, the input and the exchange messages | Both restarts caught up, from the first checkpoint that followed them. Spooling to disk is tested only in the simulation. |
+| No slack at all | A lag of 41 s was gone in 38 s, because a replaying replica does not wait for exchanges. Visible p99 was still 510 and 563 ms, so slack was not the main cause. |
+| Also checkpoints at a quarter of the rate | The spikes came every 10.5 s: with one replica, nothing masks the writer. The highest latency of each 10 s went from 566-698 ms to 370, 857, 658, 357 ms, and p99 to 356 ms, but the replica caught up during that time, so this is weak evidence. |
+| Kept: slack of 1.5 times the active time of a step, and that rate while a replica is missing or behind | p99 of each 30 s: 321 ms before; 303, 881, 274, 289 and 302 ms from the kill on. Restored 39 s after the kill, level after 81 s, all history loaded after 111 s. |
+
+Slack was not removed, because steps that have no waits replay no faster than they ran. Starting it only once a replica fails to gain
+would be too late: it helps only when the replica reaches the timestamps that had it.
+
+## Not reached
+
+- The 881 ms coincide with the urgent checkpoint and the start of the restore. They were not profiled.
+- The restore still grows with the history, presumably by the rows that the join keeps of `postings`: 23 s to 41 s for 1.8 times as
+  much. A lookup may need any of them, so they must be stored by bucket and fetched on demand, or kept on the worker's disk. Neither is built.
+- A restarted worker still gives up its first checkpoint within a second and waits for a new one: 3 s, and 23 s when that was 1.5 GB.
+  Its former process had acknowledged the messages. Retaining them always would cost every healthy second, and lengthen the replay.
