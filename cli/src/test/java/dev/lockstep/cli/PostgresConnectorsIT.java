@@ -164,6 +164,10 @@ final class PostgresConnectorsIT {
                     assertThat(lockstep.queryRows(versionQuery)).isNotEmpty().isNotEqualTo(versions));
         }
 
+        // The second heartbeat from now carries a status that was taken after the changes.
+        for (int count = 0; count < 2; count++) {
+            lockstep.waitForIncrease("SELECT heartbeat_timestamp FROM lockstep.connectors WHERE name = 'maintained'");
+        }
         assertThat(cluster.getConnectorStatus("maintained", "state, last_error"))
                 .isEqualTo("running|null");
     }
