@@ -74,3 +74,10 @@ before or as the layout became pending. A second independent review found that w
 the layout is pending, and in the others up to 2 s after the switch, as before.
 
 The third and fourth bug in the table need small exchange buffers, which the simulation has in half of its runs.
+
+## A drain that `REFRESH` starves
+
+Rescaling seed 293 fails at 808f9fc and is not fixed. It drains 15 groups to 14 under low limits, while a client refreshes a view that
+fits only the serving layout. Nine pending layouts were abandoned for that view, and others for stale replicas, so the layouts did
+not switch within 60 s. Refusing `REFRESH` during a drain would leave `DROP` and `CREATE` with the same effect. A general fix would let
+the pending layout continue without the view, and suspend the view at the switch.

@@ -113,3 +113,56 @@ A model that wrote none of them reviewed the day's changes to the checks.
 
 No filter of `verify` was an equality, so until the last runs it exercised neither key lookups nor the workers' filtering of
 feeds by key. Two of three views with an integer first column are now filtered by `= 2`. Text keys still are not.
+
+## Runs up to release 0.1.0
+
+The local runs shared a 32-core machine at a load average of 30 to 290, and stalls include the downtime and the start of new
+JVMs, so they are no measure of speed.
+
+| Run | Commit | Transactions | Oracle samples | Longest stall | Violations |
+|---|---|---|---|---|---|
+| Four runs with 34 faults of all kinds but `double` and `rolling_restart`; both workloads; two with key lookups and key-filtered feeds | 1753c47 | 2,699,761 | 409 | 22.4 s | 0 |
+| 40 faults in 16 minutes: `kill` and `pause` of each role, double faults, lost groups, faults during checkpoints and recovery, full restarts; `telecom` | 60baef8 | 1,845,356 | 201 | 22.9 s | 0 |
+| `kill` and `pause` of each role, a lost group, a rolling and a full restart; `telecom` | 9821ded | 1,659,975 | 129 | 18.0 s | 0 |
+| Empty and old disks of each role, faults during checkpoints and recovery; `freight` | 9821ded | 1,534,409 | 114 | 19.1 s | 0 |
+| Corrupt disks of each role, double faults, `resize`; `telecom` | 9821ded | 1,530,212 | 123 | 3.8 s | 0 |
+| 26 workers, so with multi-hop exchanges and relays; 8 faults, among them a lost group, `resize` and a full restart | d4fce65 | 632,783 | 169 | 35.7 s | 0 |
+| `--node-option memory-budget=8MB`; 8 faults | da0b738 | 957,137 | 148 | 17.9 s | 0 |
+| The 250 treasury views at scale 0.001 with 200,000-row settlements; 6 workers; old disks, a lost group, a full restart | 60baef8 | 200,241 | 26 | 17.3 s | 0 |
+| 200 processes on 24 cores (`--workers 190 --log-nodes 5`); a killed sequencer, a lost group, a log node's old disk | 60baef8 | 179,355 | 75 | 18.4 s | 0 |
+| A Kafka source with 85,240 records; 14 faults; before the checks of `AS OF` were tightened | dca3388 | 436,494 | 23 | 18.2 s | 0 |
+
+### Separate machines
+
+18 machines with TLS ran 5 sequencers, 4 log nodes, 4 to 6 workers and 3 gateways, under `telecom` at an offered 15,000 transactions/s
+for 8 minutes. The faults were injected from outside:
+
+- power loss of a worker, of a gateway, of all sequencers, of all log nodes, of all workers, and twice of all machines;
+- old disks, empty disks and pauses, each on a node of several roles at once;
+- a two-way and a one-way partition, two disks at 20 IOPS, and five clocks off by +120 s or -30 s;
+- growth from 2 groups to 3 and a drain back to 2, under DDL;
+- the destruction of a worker's, a log node's and a sequencer's machine.
+
+| Commit | Transactions | Oracle samples | Longest stall | Violations |
+|---|---|---|---|---|
+| 60baef8 | 5,433,196 | 95 | 32.2 s | **1**: after the drain, an `AS OF` read of four views did not finish in 20 s |
+
+No answer was wrong and no transaction was lost. Two earlier runs of the same plan also failed only that rule.
+
+### Soak test
+
+One hour on an 8-core machine with 4 workers, `freight` at 4,000 transactions/s, 47 faults of all kinds and
+`--fault-gap 30s` (commit 3dd669f; 14.3 million transactions). Latency is the median of the reports' p99. The other columns are
+each period's maximum, averaged over a role's nodes. A worker holds two layouts during `resize`.
+
+| Minutes | Visible p99, ms | Worker, MB | Gateway, MB | Log node, MB | Sequencer, MB | Log node's disk, MB | Descriptors |
+|---|---|---|---|---|---|---|---|
+| 0-10 | 107 | 1,567 | 473 | 287 | 235 | 400 | 132 |
+| 10-20 | 277 | 1,493 | 587 | 301 | 257 | 565 | 131 |
+| 20-30 | 181 | 2,251 | 547 | 301 | 262 | 592 | 128 |
+| 30-40 | 214 | 2,603 | 675 | 303 | 298 | 629 | 126 |
+| 40-50 | 206 | 1,791 | 684 | 294 | 314 | 617 | 125 |
+| 50-60 | 199 | 2,286 | 721 | 312 | 284 | 579 | 121 |
+
+**No one-hour run has passed yet.** This one refused 3 cursors of 10 to 11 minutes with the wrong error, and a second one, of
+commit 2638ef7, put healthy new views in error after a slow recovery and was stopped after 54 minutes. Both defects are fixed.
