@@ -55,3 +55,24 @@ the input. Counting rows and summing columns cannot follow upserts, and a full c
 worker. The load generator therefore keeps the rows of a sample of keys, halves the sample whenever it exceeds 100,000 rows, and
 applies its own segments in commit order. Small runs are checked in full. At scale 1 with 15 minutes of history, on the
 reference cluster, it compared 275,667 rows and all 5,000 subscribers; all checks together took 80 s.
+
+## Release 0.1.0 and after
+
+Each column is a single run of 120 s whose answers were checked.
+
+| | Goal | c394c1f | 1a5efaf |
+|---|---|---|---|
+| Transactions/s | 300,000 | 299,924 | 299,891 |
+| Server cores | 12 | 10.1 | 10.7 |
+| of which workers, gateways, log, sequencers | | 6.7, 2.2, 0.8, 0.5 | 7.0, 2.4, 0.9, 0.5 |
+| Visible p50 | | 45 ms | 48 ms |
+| Visible p99 | 100 ms | 78 ms | 105 ms |
+| Slowest transfer | 250 ms | 173 ms | 207 ms |
+| Slowest settlement | 500 ms | 170 ms | 161 ms |
+| Longest stall | | 97 ms | 90 ms |
+
+Latency depends on having the cores: on a host that withheld a quarter of the CPU time, an earlier commit had a p99 of 598 ms.
+
+In three alternating pairs, 808f9fc used a median of 10.37 cores against 9.07 for 0.1.0, and the ranges do not overlap. The workers
+account for 0.87 of the difference and the gateways for 0.41. It has not been profiled. The load generators differ too: the later
+one checks 5,000 feeds, and the earlier one 50. [performance.md](../docs/performance.md#the-whole-cluster) has the runs.
