@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,13 @@ class RescalingTest {
     void finishesWhileViewsAreCreatedAndDropped() {
         try (TestCluster cluster = new TestCluster(3, 2)) {
             cluster.addWorker(TestCluster.WORKER);
-            cluster.addWorker(TestCluster.WORKER);
+            SimulatedNode slow = cluster.addWorker(TestCluster.WORKER);
+            slow.setComputeDelay(Duration.ofSeconds(1));
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            cluster.changeCatalog("CREATE MATERIALIZED VIEW poorest AS SELECT min(balance) FROM accounts");
+            assertThat(cluster.getStatus().pendingGroupCount()).isEqualTo(2);
+            assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
+            slow.setComputeDelay(Duration.ofMillis(1));
             for (int cycle = 0; cluster.getStatus().groupCount() == 1; cycle++) {
                 assertThat(cycle).isLessThan(100);
                 cluster.changeCatalog("CREATE MATERIALIZED VIEW richest AS SELECT max(balance) FROM accounts");

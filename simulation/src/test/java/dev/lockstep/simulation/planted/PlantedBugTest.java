@@ -10,7 +10,6 @@ import dev.lockstep.simulation.SeedRunner;
 import dev.lockstep.simulation.Workload;
 import dev.lockstep.simulation.client.ClientWorkload;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
-import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.EngineWorkload;
 import dev.lockstep.simulation.inputlog.InputLogWorkload;
 import dev.lockstep.transport.Environment;
@@ -22,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Shows that the checks can fail: each test plants one bug and expects a seed that violates the matching invariant. */
 class PlantedBugTest {
-    private static final int MAX_SEED_COUNT = 300;
+    private static final int MAX_SEED_COUNT = 200;
 
     @Test
     void catchesSkippedFsyncOnLogNodes() {
@@ -43,11 +42,7 @@ class PlantedBugTest {
     @Test
     void catchesStaleReadAfterFailover() {
         assertCaught(
-                (simulation, decorator) -> new EngineWorkload(
-                        simulation, decorator, EngineShape.createSingleGroup(simulation.getRandom())),
-                NodeRole.SEQUENCER,
-                StaleReadAfterFailover::new,
-                Invariant.STRICT_READ_FRESHNESS);
+                EngineWorkload::new, NodeRole.SEQUENCER, StaleReadAfterFailover::new, Invariant.STRICT_READ_FRESHNESS);
     }
 
     @Test
