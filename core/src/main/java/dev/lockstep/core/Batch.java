@@ -83,13 +83,7 @@ public final class Batch {
 
     /** Returns the sum of {@link #getRowSizeBytes} over all rows. */
     public long getSizeBytes(ValuePool pool) {
-        long sizeBytes = rowCount * (columns.length + 1L) * Long.BYTES;
-        for (long[] column : columns) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                sizeBytes += Words.isHandle(column[rowIndex]) ? pool.getByteCount(column[rowIndex]) : 0;
-            }
-        }
-        return sizeBytes;
+        return rowCount * (columns.length + 1L) * Long.BYTES + Handles.sumByteCounts(this, pool);
     }
 
     public void ensureCapacity(int capacity) {

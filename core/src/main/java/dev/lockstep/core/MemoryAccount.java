@@ -58,10 +58,6 @@ public final class MemoryAccount {
         return usedBytes.get();
     }
 
-    public boolean isOverLimit() {
-        return usedBytes.get() > limitBytes;
-    }
-
     /** Returns the limit's name and value, such as {@code query-memory=256 MiB}. */
     public String describeLimit() {
         return limitBytes < 1 << 20

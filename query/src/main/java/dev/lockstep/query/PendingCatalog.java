@@ -113,8 +113,7 @@ final class PendingCatalog {
 
     /** Binding again gives a new table another id if a concurrent transaction has taken its own. */
     private void checkWritable(TableDefinition table, Catalog next, CatalogUser user) {
-        if (!(next.findRelation(table.id()) instanceof CatalogTable current
-                && current.definition().equals(table))) {
+        if (!next.hasTable(table)) {
             throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
         if (base.findRelation(table.id()) != null) {

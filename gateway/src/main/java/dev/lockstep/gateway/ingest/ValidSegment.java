@@ -7,7 +7,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.access.Authenticator;
-import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -108,7 +107,7 @@ public record ValidSegment(
         entry.tables.stream()
                 .sorted(Comparator.comparingInt(TableDefinition::id))
                 .forEach(table -> {
-                    if (!CatalogCache.hasTable(catalog, table)) {
+                    if (!catalog.hasTable(table)) {
                         throw LockstepException.format(
                                 ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
                     }

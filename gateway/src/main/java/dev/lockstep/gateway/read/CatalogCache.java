@@ -2,10 +2,8 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
-import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.CatalogCommit;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.sequencer.CatalogUpdate;
@@ -126,12 +124,6 @@ public final class CatalogCache {
                     }
                     return timestamp;
                 });
-    }
-
-    /** Returns whether changes that were valid for table are valid in catalog. */
-    public static boolean hasTable(Catalog catalog, TableDefinition table) {
-        return catalog.findRelation(table.id()) instanceof CatalogTable current
-                && (current.definition() == table || current.definition().equals(table));
     }
 
     /** Returns the newest of the versions that update makes of base, by timestamp. */

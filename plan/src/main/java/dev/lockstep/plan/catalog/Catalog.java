@@ -170,6 +170,12 @@ public final class Catalog {
         return entry == null ? null : entry.relation();
     }
 
+    /** Returns whether changes that were valid for {@code table} are valid in this catalog. */
+    public boolean hasTable(TableDefinition table) {
+        return findRelation(table.id()) instanceof CatalogTable current
+                && (current.definition() == table || current.definition().equals(table));
+    }
+
     public @Nullable CatalogUser findUser(String name) {
         UserEntry entry = users.get(name);
         return entry == null ? null : entry.user();

@@ -68,11 +68,6 @@ public final class PhysicalPlan {
         return sinksByViewId.get(viewId);
     }
 
-    /** Returns the number of stages of one timestamp, including stage 0 and the sources' stage. */
-    public int getStageCount() {
-        return 1 + nodes().stream().mapToInt(PhysicalNode::stage).max().orElse(PhysicalNode.SOURCE_STAGE);
-    }
-
     /** Returns the input of {@code node} at {@code inputIndex}. */
     public PhysicalNode getInput(PhysicalNode node, int inputIndex) {
         return getNode(node.inputs().get(inputIndex));

@@ -11,8 +11,6 @@ import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
@@ -52,12 +50,6 @@ final class SnapshotRows implements StoredRows {
         this.readsValues = readsValues;
         this.snapshots = snapshots;
         this.workLimit = workLimit;
-    }
-
-    /** Returns false for a table that was dropped, or that an open transaction has created. */
-    static boolean isCommitted(TableDefinition table, Catalog catalog) {
-        return catalog.findRelation(table.id()) instanceof CatalogTable committed
-                && committed.definition().equals(table);
     }
 
     @Override
@@ -100,7 +92,7 @@ final class SnapshotRows implements StoredRows {
     /** Passes on rows that have their key and {@code columns}, and NULL elsewhere. */
     private void readRows(Expression filter, byte @Nullable [] keys, BitSet columns, RowConsumer consumer) {
         Snapshot snapshot = snapshots.get();
-        if (!isCommitted(table, snapshot.catalog())) {
+        if (!snapshot.catalog().hasTable(table)) {
             // An unassigned id is that of a table which this transaction creates, and which has no committed rows.
             if (table.id() < snapshot.catalog().getNextId()) {
                 throw WriteFailure.forCatalogConflict(table.name()).toException();

@@ -88,7 +88,7 @@ final class StatementOutcomes implements AutoCloseable {
     }
 
     boolean dependsOnTablesOf(Catalog catalog) {
-        return conditionalTables.stream().anyMatch(table -> SnapshotRows.isCommitted(table, catalog));
+        return conditionalTables.stream().anyMatch(catalog::hasTable);
     }
 
     /** Notes that {@link #checkOutcomes} directly precedes the commit, so that the workers must not abort it. */

@@ -55,7 +55,8 @@ final class Rescaler {
         if (pending == null) {
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
-        if (needsNewerCheckpoint(topology, serving)
+        // A stale replica has priority over a rescaling, which would keep it waiting for a checkpoint.
+        if (health.hasStaleReplica(serving, topology.checkpoint())
                 || pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
                 || contradictsSeal(topology, pending)
                 || getObservedMillis(pending) > PENDING_TIMEOUT_MILLIS) {
@@ -99,20 +100,12 @@ final class Rescaler {
     private boolean canStart(Topology topology, Layout serving) {
         return topology.checkpoint().timestamp() != abortedCheckpointTimestamp
                 && topology.viewFailures().stream().noneMatch(ViewFailure::isDeferred)
-                && !needsNewerCheckpoint(topology, serving);
+                && !health.hasStaleReplica(serving, topology.checkpoint());
     }
 
     private boolean hasFailed(Topology topology, Layout pending, Address worker) {
         return health.needsReplacement(topology, worker)
                 || health.needsNewerCheckpoint(pending, worker, topology.checkpoint());
-    }
-
-    /**
-     *  A stale replica has priority over a rescaling, which would
-     * keep it waiting for a checkpoint.
-     */
-    private boolean needsNewerCheckpoint(Topology topology, Layout serving) {
-        return health.hasStaleReplica(serving, topology.checkpoint());
     }
 
     private boolean isRunning(Layout serving) {

@@ -134,18 +134,6 @@ final class WorkerHealth {
                 .filter(Objects::nonNull);
     }
 
-    /** Returns the newest timestamp that a responsive replica of every group has completed, or 0. */
-    long getFrontier(Layout layout) {
-        return layout.groups().stream()
-                .mapToLong(group -> group.stream()
-                        .map(worker -> findReplica(layout, worker))
-                        .mapToLong(replica -> replica == null ? 0 : replica.completedTimestamp())
-                        .max()
-                        .orElse(0))
-                .min()
-                .orElse(0);
-    }
-
     /** Returns the last status of a replica whose worker may be unresponsive, but is not dead. */
     @Nullable
     ReplicaStatus findRecentReplica(Layout layout, Address worker) {
