@@ -29,6 +29,7 @@
     <module>pgwire</module>
     <module>connectors</module>
     <module>server</module>
+    <module>backup</module>
     <module>simulation</module>
     <module>conformance</module>
     <module>benchmarks</module>
@@ -139,6 +140,11 @@
       <dependency>
         <groupId>dev.lockstep</groupId>
         <artifactId>lockstep-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lockstep</groupId>
+        <artifactId>lockstep-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -384,6 +390,27 @@
   </build>
 
   <profiles>
+    <!-- Leaves the classes as they are, so that several Maven processes can run their tests at once. -->
+    <profile>
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source; warnings fail the build. -->
     <profile>
       <id>lint</id>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.lockstep</groupId>
-      <artifactId>lockstep-server</artifactId>
+      <artifactId>lockstep-backup</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.lockstep</groupId>

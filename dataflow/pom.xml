@@ -34,6 +34,7 @@
             <lockstep.compileThresholdRows>40</lockstep.compileThresholdRows>
             <!-- They also span several chunks. -->
             <lockstep.chunkRows>512</lockstep.chunkRows>
+            <lockstep.windowBlockRows>8</lockstep.windowBlockRows>
           </systemPropertyVariables>
         </configuration>
       </plugin>

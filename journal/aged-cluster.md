@@ -70,3 +70,35 @@ would be too late: it helps only when the replica reaches the timestamps that ha
   much. A lookup may need any of them, so they must be stored by bucket and fetched on demand, or kept on the worker's disk. Neither is built.
 - A restarted worker still gives up its first checkpoint within a second and waits for a new one: 3 s, and 23 s when that was 1.5 GB.
   Its former process had acknowledged the messages. Retaining them always would cost every healthy second, and lengthen the replay.
+
+## With cached runs, retained messages and earlier checkpoints
+
+The last two of those are since built. [replay-speed.md](replay-speed.md) has the options that did not help. Each row is one restart of
+everything, from the start of the processes, and includes the engine's other changes in between.
+
+| Change | History | Checkpoint age | Restore begins | Restore ends | Fresh |
+|---|---|---|---|---|---|
+| None | 1,000 s | 4 s | 5 s | 24 s | 37 s |
+| Runs cached on the worker's disk, but read cold | 150 s | 13 s | 7 s | 16 s | 50 s |
+| Those reads fixed; the restore starts from a hint on the disk, before the election | 200 s | 11 s | 2.8 s | 8 s | 25 s |
+| Checkpoints by replay time | 2,200 s | 2 s | 2.2 s | 8 s | 17.5 s |
+| The same | 2,900 s | 3 s | 1.8 s | 7 s | 20.2 s |
+| The same, on a later build | 3,200 s | 5 s | 2.4 s | 12 s | 24.6 s |
+
+The hint's own gain is the 2 to 5 s from a worker's start to the first leader. The slower restore of the last row was not profiled. One more
+restart, with less inlining, followed a power loss and took 15.4 s; only the sequencers' disks lost their unsynced writes in it.
+
+After 50 minutes of history a worker used 1.8 to 2.4 cores and 14 to 18 GB, a log node 0.1 cores and 15 GB of disk, and the leader 0.3 cores.
+
+Still not reached:
+
+- A worker with an empty disk restores in 9 s, but then gains only 0.2 s each second. Presumably it reads offloaded runs from the log nodes, as its cache
+  does not fill while it is behind. When its peer was paused 30 s after it had caught up, p99 was 708 ms.
+- A lost group also works off the input that was accepted meanwhile, at twice real time on cold JVMs.
+- While one replica serves alone, nothing masks its stalls: p99 is 220 to 400 ms. The slack and the reduced checkpoint rate therefore remain.
+
+## A run that gave no result
+
+A last run of 23 minutes on 8a72650 never started. The sequencers were restarted with an empty data directory by mistake and began
+a new history. The log nodes that were inspected halted with "this node's state belongs to another cluster", as designed, and the
+load generator exited because its tables did not exist. The cluster idled for 24 minutes. Check the first report line of a long run.

@@ -43,7 +43,7 @@ The same structure holds the input of MIN and MAX, which is read only when an ex
   than half of that.
 - Up to 2.5 times the live rows are stored, and up to 5.5 times in tables below 128 MB. That slack took
   the largest small join from 263 to 236 ns per transaction (means of two paired runs each).
-- Large tables offset the slack by [packing the rows that a checkpoint holds](checkpoints.md#history).
+- Large tables offset the slack by [packing the rows that a checkpoint holds](checkpoints.md#history), until [runs](immutable-runs.md) replaced that.
 - Replicas store different numbers of rows, so the deterministic limit on state size cannot count this state.
 - With a right side that changes on every transaction, single lookups took 1,300 ns: five dependent misses and a scan.
   Prefetching 32 buckets at a time and splitting sooner took an auction join from 280 to 195 ns per transaction.

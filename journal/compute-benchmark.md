@@ -4,7 +4,7 @@
 
 The goal is 4 times the throughput of differential dataflow on the treasury workload, from the SQL as written, which is about
 30% of a hand-specialized Java program: 1,284 ns per transaction at scale 1. The first result was 2.1 to 2.9 times with 15,000
-transactions per timestamp, and 20% to 25% of that roofline; see "The second round" for the present one. [docs/performance.md](../docs/performance.md) has all runs.
+transactions per timestamp, and 20% to 25% of that roofline; see "The third round" for the present one. [docs/performance.md](../docs/performance.md) has all runs.
 
 ## The peer
 
@@ -53,8 +53,8 @@ a third therefore mean nothing here, and the smaller changes were judged by row 
 ## What failed
 
 - **Page faults set the pace of the first 8-thread runs.** The state grew by 400 bytes per transaction, the background thread
-  that touches new pages used a whole core, and the shards waited for 45% of their time. The benchmark now prefaults the growth
-  that its warm-up predicts, which brought the wait to about a third.
+  that touches new pages used a whole core, and the shards waited for 45% of their time. Prefaulting the growth
+  that the warm-up predicted brought the wait to about a third, but neither a worker nor the peer does that, so it was removed.
 - **Polling with yields at the barrier.** On 8 cores each stage ended 0.3 ms after its slowest shard, and we blamed parking.
   Polling for 20 ms left that gap as it was; it vanishes on a machine with spare cores. On a busy machine each barrier then
   cost a time slice, so the change was reverted.
@@ -93,6 +93,23 @@ fuses each family into one loop.
 
 **A wrong measurement:** for an hour we believed in a gain of 1.7 times, from runs that were minutes apart. The same build gave 168,000 and
 350,000 transactions/s on one virtual machine in consecutive runs. Only simultaneous runs that exchange their cores are comparable.
+
+## The third round
+
+Page faults now count. The ratios are 4.4 and 5.1 on one thread and 2.5 and 2.9 on eight. The rise from 3.1 is mostly the peer's: rebuilt the same way, it reached
+52,000 transactions/s on these three machines against 70,000 before, and Lockstep 230,000 against 219,000. We did not find out why.
+
+The round's first commit ran on the same three machines as its last, on 8 threads at scale 1. Thousands of transactions per second, by machine:
+
+| Build | 15,000 per timestamp | 1,500 per timestamp |
+|---|---|---|
+| 5d6bf18, which prefaults | 1,114, 885, 807 | 631, 389, 307 |
+| 5d6bf18 without prefaulting | 786, 811, 713 | 345, 338, 237 |
+| The last, beside the peer | 945, 897, 734 | 423, 337, 291 |
+| The last, repeated | 885, 892, 862 | 389, 254, 305 |
+
+So the round gained about 13% with large timestamps, and nothing beyond the noise with small ones. [operator-execution.md](operator-execution.md),
+[thread-scaling.md](thread-scaling.md) and [replicated-tables.md](replicated-tables.md) have each change.
 
 ## What would gain most
 

@@ -58,6 +58,8 @@ No method had 4% of the samples by itself. Prediction took 15% of the gateway's 
 Unused dictionaries of `ColumnCodec` were a quarter of the gateway's sampled allocation, and are now allocated on first use; the gain was not
 measured by itself. A cache of bound statements was not tried.
 
+[pacing.md](pacing.md) has the later group commit, which closed most of that gap.
+
 ## Expensive expressions
 
 The first version let `WHERE md5(repeat(note, 2000000)) = note` stall all views for 30 to 170 s. Aborting by work units in the vote would make

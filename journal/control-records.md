@@ -31,6 +31,17 @@ back over published output, and a timestamp chosen ahead by the coordinator can 
 committed without a timestamp and gets that of its control record. The first failure only restarts the rescaling, because a newer
 checkpoint skips a single large transaction.
 
+That did not converge while a client kept refreshing the view (seed 293).
+
+| Option for later attempts | Verdict |
+|---|---|
+| Hold back DDL until the switch | Converges, but it is the fence that control records removed. |
+| Commit the failure for both layouts at its own timestamp | Serving replicas would hear of it many plans later, each at another one, and could disagree on which later views inherit it. |
+| Stop the view early in the pending layout, and log it for both | The same disagreement between the layouts, which then plan different backfills. |
+| Commit it for the pending generation only, and log it after the switch | Chosen. A failure's id starts with its generation, so no record of the serving layout logs it, and the graphs stay equal. |
+
+It is not used from the second attempt on, because a failure that reaches back also ends the feeds that name other views beside the failed one.
+
 ## The checksum
 
 One running sum over all deltas diverges for good when two replicas stop a view at different moments. Sums per view, with a hash of the

@@ -69,5 +69,6 @@ on the worst, the submission 142 to 225 ms, and the acknowledgment 286 to 421 ms
 
 - **One blob for each timestamp,** written just before it closes, would save two thirds of the remaining fsyncs. But a write that
   is a few milliseconds late would delay its whole batch by one more timestamp, and the write's p99 is 5 ms above its median.
+  It was built later, with a leader that waits for the write; see [pacing.md](pacing.md).
 - **Leases** would remove the quorum reads, but make a strict read depend on clocks.
 - **Generated codecs** for messages. The reflective ones take about 2% of a core on the leader.

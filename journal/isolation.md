@@ -52,3 +52,9 @@ unfiltered rows. The price is that equal `LIKE` filters no longer share their wo
 Blobs older than the admission fence, 10 minutes, could not be pinned. Pinning a checkpoint in parts would need a protocol for abandoned
 attempts. But the records that a checkpoint will cover are retained until it commits, so the garbage fence now waits for the oldest
 record, and pinning is checked against that fence.
+
+## Pauses after large statements
+
+`long_statement` and `many_series` paused a local gateway for 1 to 2 s. The collector's log showed full collections of 1.2 to 2.0 s: ten
+nodes on eight cores each got one processor, for which the JVM selects the serial collector. With G1 on all nodes the p99 of
+`long_statement` fell from 1,753 to 277 ms (one run of 30 s each). A local gateway now gets at least two processors.

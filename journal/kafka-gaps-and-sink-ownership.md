@@ -16,8 +16,10 @@ is not enough, because the consumer reconnects by itself, so it is also read aft
 ## Compaction
 
 A consumer sees a compacted record and a transaction marker alike, as a skipped offset. Refusing every compacted topic would have
-broken sources that keep up with the head of the log. A skip is therefore a gap only if the topic's policy is `compact`. A topic that
-was compacted and then changed to `delete` cannot be recognized.
+broken sources that keep up with the head of the log. The first version took a skip for a gap only if the topic's policy was `compact`. That missed a
+topic that was compacted and then set to `delete`, and refused every transactional compacted topic. Now the raw batches at a skip are
+fetched, which contain the markers and aborted records. That uses classes outside the client's public API, and reads a transactional
+topic twice.
 
 ## Sink ownership
 

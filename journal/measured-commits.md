@@ -2,14 +2,16 @@
 
 | Page | Figures | Commit |
 |---|---|---|
-| [performance.md](../docs/performance.md) | View maintenance against differential dataflow | dffad8c |
+| [performance.md](../docs/performance.md) | View maintenance against differential dataflow | 0c3a8c3 with the change of fd92764 |
 | | Threads, and other workloads | 3a73ce6 |
-| | The whole cluster | 808f9fc against bd3a124 |
+| | The whole cluster | 1cb5d4b against bd3a124 |
 | | The plots at the peak load and with faults | c394c1f |
 | | Latency against load | 1a5efaf |
-| [writes.md](../docs/writes.md#speed) | Transfers with and without faults | 5fdbd58 against bd3a124 |
-| | Transfers on 4 cores | 5e5cc11 against bd3a124 |
-| | Transfers on one connection | 27790d5 against bd3a124 |
+| [writes.md](../docs/writes.md#speed) | Transfers | 77d16bc against bd3a124 |
+| [postgresql-source.md](../docs/postgresql-source.md#measured-load) | The load of 40M accounts | 21652d1 |
+| [simulation.md](../docs/simulation.md#results) | Engine seeds | 1120aab, and the last batches 1cb5d4b |
+| | Other seeds | 1cb5d4b |
+| [verification.md](../docs/verification.md#results) | The last row of the table | 0688aad |
 
 ## Faults and reconnects
 

@@ -135,6 +135,34 @@ These gained nothing:
 `CrossingLog` writes one entry per step and millisecond, so a small scale, whose steps span more time, overstates its cost. Merging entries by
 size was not built: replicas' unconsolidated rows may differ, so their keys would too, and either replica may write the next checkpoint increment.
 
+## A third attempt
+
+Builds ran in separate JVMs that took turns every few steps. Equal builds differed by up to 3%. Nanoseconds per transaction, one run of each:
+
+| Change | Operators | Before | After |
+|---|---|---|---|
+| A lookup join skips right updates of columns that it does not use, and right rows that its filter rejects | The postings' two joins, 8 shards | 552 | 485 |
+| | The same on one shard | 591 | 497 |
+| A combine stops hashing above 55% distinct rows instead of 75% | Combines, 7 shards | 764 | 698 |
+| A top-k reserve of 1/64 of the partition instead of 1/8; 1/32 is in use | Top-k, 7 shards | 317 | 300 |
+| Two aggregates by branch share an exchange | Combines, 8 shards | 836 | 796 |
+
+The first change matters more on a worker, where such a lookup may read from disk: a risk score changed the shared index, and so looked up
+the postings of five accounts in a join that does not read it.
+
+These gained nothing:
+
+- **One generated loop for hashing and summing**: commit "Sum a timestamp's rows in one generated loop over row-major
+  entries". A microbenchmark promised 4.5 ns a row, but repeated the same 32,768 rows, probably few enough for the branch predictor to learn. On
+  500,000 rows it took 9 to 17 ns against 8 to 16 for the column loops. Aggregates took 6% less on 8 shards and 11% more on one.
+- **Sizes**: chunks of 256 rows cost 19% more. Chunks of 2,048 or 4,096 changed nothing, and nor did join buckets of 512 rows, 8 slots per key, deferring all
+  accumulators, or appending without a prefetch. Less slack in small join states cost 13% of the joins' time.
+- **Claiming a key table's home slots without a branch** gained under 1%.
+- **JVM flags**: more unrolling, forced vectorization, less inlining, no safepoints in loops and other collectors were within 4%. AVX2 with less
+  unrolling cost 10% to 16%.
+
+With 50 transactions per shard a step still takes 1.8 ms, about 8 us for each operator. No method has more than 6% of that.
+
 ## What remains
 
 The profile is flat. Waiting for prefetches is about 12%, the key tables 16%, appending and consolidating join state 16%, and

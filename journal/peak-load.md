@@ -76,3 +76,16 @@ Latency depends on having the cores: on a host that withheld a quarter of the CP
 In three alternating pairs, 808f9fc used a median of 10.37 cores against 9.07 for 0.1.0, and the ranges do not overlap. The workers
 account for 0.87 of the difference and the gateways for 0.41. It has not been profiled. The load generators differ too: the later
 one checks 5,000 feeds, and the earlier one 50. [performance.md](../docs/performance.md#the-whole-cluster) has the runs.
+
+## 2027-01-08: two alternating series against 0.1.0
+
+`bin/lockstep bench --scale 1 --duration 60s`, three runs of each commit.
+
+| | 77d16bc | bd3a124 | 1cb5d4b | bd3a124 |
+|---|---|---|---|---|
+| Server cores | 9.6, 10.0, 9.5 | 12.6, 9.4, 10.0 | 10.5, 9.6, 10.3 | 11.9, 9.3, 9.5 |
+| p99 with settlements, ms | 70, 73, 447 | 110, 74, 78 | 75, 72, 109 | 114, 92, 89 |
+
+The workers of 1cb5d4b use about 0.8 cores more than those of bd3a124, which is unexplained. Its mean stage times are 9 to 10 ms
+for batching, 3 to 6 for the log write, 1.5 to 4.5 in the sequencer's queue, 2.6 to 3.5 for the commit and 12 for compute.
+It writes 16.4, 18.9 and 17.0 bytes to disk per input byte; the log nodes write 175 to 200 MB/s in all.

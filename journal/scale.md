@@ -104,6 +104,8 @@ latency. Timestamps stopped for over half a minute while the nodes joined, and t
 
 ## Rejected on paper
 
+The second was later [built and measured](overlapping-timestamps.md).
+
 - **Pipelining every stage**, with one exchange that carries stage `k` of timestamp `t - k`. Timestamps would be five times as
   frequent for the same messages, but each tick would pay every stage's fixed cost: about 33 ms, so 165 ms and a wait of 16 ms,
   against 109 and 61 ms now.
@@ -120,3 +122,27 @@ first strict read came after 19.0 s, and after 25.7 s in a second run that share
 itself took 7.5 s, but that run gave no total: a gateway could not listen again, because the host's ephemeral ports began at
 16384 and an outgoing connection had taken its port. Local clusters now choose ports below the actual range. The comparison
 has not been repeated.
+
+## After the packed exchange
+
+These runs had the [packed format](exchange-format.md), four exchanges instead of five, and the new pacing. All are scale 1 at the peak load, with every transaction in p99.
+
+| Machines | Build | Length | Visible p50 | p99 of each 30 s |
+|---|---|---|---|---|
+| 200 | Four topologies in turn, and mixed JVM options | 210 s | 246 ms | 426, 407, 456, 445, 374, 383, 379 ms |
+| 200 | Four hops, and the [one-core options](one-core-jvm.md) | 150 s | 190 ms | 321, 304, 463, 304, 351 ms |
+| 200 | The same cluster again | 60 s | 181 ms | 278, 330 ms |
+| 40 | Three hops, five exchanges, the old pacing | 180 s | 447 ms | 1,415, 1,191, 1,402, 847, 1,031, 805 ms |
+| 40 | One hop, five exchanges | 120 s | 448 ms | 1,659, 1,258, 1,992, 971 ms |
+| 40 | The same cluster again | 120 s | 252 ms | 591, 838, 471, 517 ms |
+| 40 | One hop, four exchanges, the one-core options | 120 s | | Failed |
+| 40 | Nearly the same build, on new machines | 90 s | 267 ms | 673, 681, 540 ms |
+| 40 | That cluster again, with a checkpoint writer paused from 37 to 52 s | 150 s | 231 ms | 447, 541, 374, 963, 1,072 ms |
+
+On 200 machines a step is now 65 ms, of which the stages are 5 and the 16 hops 3.5 ms each. A worker spends 15% of its core in the event loop, 9% in its shard, and about
+30% outside its JVM, mostly in the tunnel. The acknowledgment takes 85 ms, and the leader's core is 15% idle.
+
+**One run did not hold the load.** Its lag was 3 s when the measurement began, before a worker was paused, and its median step took 750 ms. One worker's machine was lost at some time,
+perhaps for lack of memory, and the final check reported feeds that had not delivered the last acknowledged timestamp. The logs were lost, so the cause is unknown. With 11 groups the state is close to the workers' memory
+budget, and that build had larger join states and more frequent checkpoints than the one before, as well as another collector. New machines did not reproduce it: their workers were 30% idle, had about 600 MB free and
+ran no full collection. Their last minute coincided with checkpoints of 80 to 120 MB for each group, instead of about 25.

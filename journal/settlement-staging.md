@@ -32,9 +32,25 @@ alternately:
 
 ## Decision
 
-Settlements stay unstaged. The gain is within the noise, and at most the 3 ms that the earlier step takes. The time goes to
+Routing and decoding stay unstaged. The gain is within the noise, and at most the 3 ms that the earlier step takes. The time goes to
 tables, joins and aggregates, which cannot run before the commit fixes the transaction's position in the order. Staging would
 also need held changes in checkpoints, their removal when an upload is abandoned, and rerouting when the shard count changes.
 
-The experiment has no network. In a cluster, staging would also move the fetch of the chunks from the log nodes ahead of the
-commit; that was not measured.
+## Across a network
+
+That experiment had no network. On 4 workers of 8 cores, with the log on two other machines, the step of a 2,000,000-row transaction began 100 to 300 ms later than others, because
+each worker first read its half of the chunks. Every later timestamp waited too.
+
+A gateway now tells a group of each chunk as soon as it is saved, and the group reads it during the upload. A chunk's shard is therefore a function of the transaction's first
+chunk and its index, and no longer of the timestamp. The staged bytes are only a cache of immutable blobs, so checkpoints, replays and rescaling do not know of them.
+
+`bench --url ... --scale 0.1 --settlement-rows 2000000 --subscribers 500 --duration 40s`, with one log copy, in two alternating pairs:
+
+| ms | Unstaged | Staged |
+|---|---|---|
+| Slowest other transaction | 942, 542 | 450, 383 |
+| Visible p99, with every transaction | 639, 426 | 327, 261 |
+| Slowest large transaction, with its upload | 2,167, 855 | 823, 647 |
+
+The first run had busy hosts. The slowest transaction had been 1,177 ms, with three log copies, before the [packed exchange format](exchange-format.md) and the other changes of that day.
+The goal of 300 ms is missed: the step itself takes 300 to 350 ms, of which the stages take about 125 and the exchanges, limited by the network's bandwidth, the rest.

@@ -77,7 +77,11 @@ The third and fourth bug in the table need small exchange buffers, which the sim
 
 ## A drain that `REFRESH` starves
 
-Rescaling seed 293 fails at 808f9fc and is not fixed. It drains 15 groups to 14 under low limits, while a client refreshes a view that
+Rescaling seed 293 failed at 808f9fc. It drains 15 groups to 14 under low limits, while a client refreshes a view that
 fits only the serving layout. Nine pending layouts were abandoned for that view, and others for stale replicas, so the layouts did
-not switch within 60 s. Refusing `REFRESH` during a drain would leave `DROP` and `CREATE` with the same effect. A general fix would let
-the pending layout continue without the view, and suspend the view at the switch.
+not switch within 60 s. Refusing `REFRESH` during a drain would leave `DROP` and `CREATE` with the same effect. Now a pending layout
+continues without such a view from the third attempt on (see [control-records.md](control-records.md)), and a stale replica no longer aborts it.
+
+The next sweep of 500 rescaling seeds found a wrong answer in two: after the cluster grew, a group that had inherited no history skipped
+its sealed chunks until they were stored. Our first regression test passed without the fix, because a small page ends before the gap. After
+the fix, 1,000 seeds passed.

@@ -83,6 +83,25 @@ timestamp, the shards' total work grows from 85 ms on 8 threads to 165 ms on 32.
 rows it has, its partial sums merge fewer rows, and it sends 31 runs per exchange. One shard also joins all rows of a currency
 when its rate changes.
 
-A treasury step still has six stages. Only replicating the branches and the rates would remove one, and the planner cannot know
-that a table is small: views are created before the data, and an `integer` key may as well identify a billion orders. That needs
-planning again when a table's size changes, which was not built.
+A treasury step has five stages since [small tables are replicated](replicated-tables.md).
+
+## Eight shards on eight cores
+
+With page faults counted, the mean shard worked 10 of a step's 17 ms. Timelines of single steps showed why. An undisturbed step took
+11.2 ms, about a quarter of the peer's. In the others, shards resumed 0.5 to 3 ms after a barrier. The page-fault threads took about 70% of a core,
+because the state grows by 275 bytes a transaction and these hosts supply each page lazily, and the JIT compiler took 20%.
+A ninth runnable thread delays one shard, and with it the stage.
+
+Builds took turns on one machine, with 2M accounts and scale 1's branches and counterparties. Thousands of transactions per second at 15,000 per
+timestamp, one run of each:
+
+| Change | Before | After | Verdict |
+|---|---|---|---|
+| Flush an operator only by the stage that sends its results | 863 | 870 | Kept: in a cluster the postings' join can now overlap an exchange |
+| Defer a scan whose rows no stage 1 exchange needs | 867; 844 | 892; 875 | Kept, though 1% slower at 1,500 per timestamp |
+| Page-fault threads under `SCHED_IDLE` | 866; 780 | 985; 827 | Rejected: on a busy machine a starved thread would hold up a safepoint or a lock |
+| The same under `SCHED_BATCH`; one such thread | 780 | 794; 807 | Within the noise |
+| Polling with yields; with short sleeps | 1,003; 866 | 956; 826 | Rejected |
+| Pinning the shards; spinning 30 times as long (separate runs) | 820 | 573; 496 | Rejected |
+
+The 1,003 was measured after 16M transactions, when the undo logs had nearly reached their full size.

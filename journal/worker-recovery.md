@@ -5,8 +5,9 @@
 A restored replica needs the exchange messages since its checkpoint. Keeping them all costs memory or disk in every healthy
 second. Instead senders keep a message until both replicas of the destination have acknowledged it, up to a budget. That is next
 to nothing while healthy, and the same sliding window repairs losses and feeds a paused replica. The price is that a restarted
-replica usually waits for one fresh incremental checkpoint, 3-4 s at the peak load. If a whole group is lost, everyone goes back
-to the checkpoint.
+replica usually waits for one fresh incremental checkpoint, 3-4 s at the peak load. If a whole group was lost, everyone went back
+to the checkpoint. Acknowledged messages are now kept until a checkpoint covers them, in a sixteenth of the heap and never on disk, and
+those two paths remain only for a load that exceeds that.
 
 ## One replica or two
 

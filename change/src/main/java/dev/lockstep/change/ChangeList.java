@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /**
  * An ordered list of changes in memory, as one group of columns per shape and the group index of each change. The rows
@@ -33,6 +34,7 @@ public final class ChangeList {
     private final Map<ChangeShape, Group> groupByShape = new HashMap<>();
     private long[] groupIndexes = new long[16];
     private int changeCount;
+    private boolean hasWidenedGroups;
 
     /** The changes of one shape. The weights of {@code words} are unused. */
     public record Group(int index, ChangeShape shape, Batch words) {}
@@ -130,6 +132,35 @@ public final class ChangeList {
         }
     }
 
+    /**
+     * Replaces a group of inserts that predate some of their table's columns by one with {@code columnCount} columns, and returns
+     * the new group. Any other group is returned as it is. The list must then be cleared before it is encoded or copied.
+     *
+     * @param wordByColumn gives the word of each omitted column
+     */
+    public Group widenInserts(Group group, int columnCount, IntToLongFunction wordByColumn) {
+        int oldCount = group.shape().getWordCount();
+        if (oldCount >= columnCount
+                || !group.shape().getKind().isInsert()
+                || group.words().isEmpty()) {
+            return group;
+        }
+        Batch words = group.words();
+        long[][] columns = Arrays.copyOf(words.getColumns(), columnCount);
+        for (int column = oldCount; column < columnCount; column++) {
+            columns[column] = new long[words.getWeights().length];
+            Arrays.fill(columns[column], wordByColumn.applyAsLong(column));
+        }
+        Group widened = new Group(
+                group.index(),
+                group.shape().widenInsert(columnCount - oldCount),
+                new Batch(columns, words.getWeights(), words.getRowCount()));
+        groupByShape.remove(group.shape());
+        groups.set(group.index(), widened);
+        hasWidenedGroups = true;
+        return widened;
+    }
+
     /** Removes the changes from index {@code newChangeCount} on. */
     public void truncate(int newChangeCount) {
         while (changeCount > newChangeCount) {
@@ -140,7 +171,8 @@ public final class ChangeList {
 
     /** Removes all changes. Groups from before the call must not be used afterward. */
     public void clear() {
-        if (groups.size() > MAX_RETAINED_GROUP_COUNT) {
+        if (groups.size() > MAX_RETAINED_GROUP_COUNT || hasWidenedGroups) {
+            hasWidenedGroups = false;
             groups.clear();
             groupByShape.clear();
         }

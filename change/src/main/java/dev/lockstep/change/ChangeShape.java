@@ -2,17 +2,20 @@ package dev.lockstep.change;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,16 +153,40 @@ public final class ChangeShape {
 
     /** Returns the table column that each word belongs to. */
     public List<Integer> getWordColumns(TableDefinition table) {
-        return listWordColumns(kind, table, setColumns, addColumns);
+        return listWordColumns(kind, table, setColumns, addColumns).subList(0, wordCount);
     }
 
     long getContentHash() {
         return contentHash;
     }
 
-    /** Throws unless a factory could have returned this shape for {@code table}. */
+    /** Returns this insert with {@code addedCount} more columns. In a rule, they shift the columns of the proposed row. */
+    ChangeShape widenInsert(int addedCount) {
+        byte[] newRuleBytes = ruleBytes;
+        if (kind.hasRule()) {
+            UnaryOperator<Expression> shifter = expression -> Expressions.transform(
+                    expression,
+                    node -> node instanceof ColumnReference(int index, DataType type) && index >= wordCount
+                            ? new ColumnReference(index + addedCount, type)
+                            : node);
+            newRuleBytes = new RowRule(
+                            getRule().assignments().stream()
+                                    .map(assignment -> new RowRule.Assignment(
+                                            assignment.columnIndex(), shifter.apply(assignment.value())))
+                                    .toList(),
+                            shifter.apply(getRule().predicate()))
+                    .encode();
+        }
+        return new ChangeShape(kind, tableId, wordCount + addedCount, setColumns, addColumns, newRuleBytes);
+    }
+
+    /** Throws unless a factory could have returned this shape for {@code table}, or for it without some of its added columns. */
     void checkAgainst(TableDefinition table) {
-        if (!equals(create(kind, table, setColumns, addColumns, kind.hasRule() ? ruleBytes : NO_RULE))) {
+        boolean omitsColumns = kind.isInsert()
+                && wordCount >= table.getOriginalColumnCount()
+                && wordCount < table.columns().size();
+        TableDefinition known = omitsColumns ? table.withColumns(table.columns().subList(0, wordCount)) : table;
+        if (!equals(create(kind, known, setColumns, addColumns, kind.hasRule() ? ruleBytes : NO_RULE))) {
             throw LockstepException.format(
                     ErrorCode.INVALID_REQUEST,
                     "%s with wordCount=%d does not match the columns of table \"%s\"",

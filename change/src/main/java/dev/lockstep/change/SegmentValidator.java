@@ -8,8 +8,10 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +21,16 @@ import org.jspecify.annotations.Nullable;
  * formed, within the limits, and with canonical values of the right types. One thread owns a validator.
  */
 public final class SegmentValidator {
+    private static final int MAX_CHECKED_SHAPE_COUNT = 64;
+
     private final ValuePool pool = new ValuePool();
     private final ColumnCodec codec = new ColumnCodec();
+    private final Map<ChangeShape, CheckedShape> checkedShapes = new HashMap<>();
     private final boolean allowsRules;
     private ChangeList changes = new ChangeList();
+
+    /** The table that a shape is valid for, and the checker of each of its words. */
+    private record CheckedShape(TableDefinition table, List<ValueChecker> checkers) {}
 
     /** The first invalid row of a group. */
     private record Violation(int row, LockstepException error) {}
@@ -97,23 +105,21 @@ public final class SegmentValidator {
 
     private @Nullable Violation findViolation(ChangeList.Group group, IntFunction<TableDefinition> tables) {
         ChangeShape shape = group.shape();
-        TableDefinition table;
+        List<ValueChecker> checkers;
         try {
             if (shape.getKind().hasRule() && !allowsRules) {
                 throw LockstepException.format(
                         ErrorCode.FEATURE_NOT_SUPPORTED, "%s is available only through SQL", shape.getKind());
             }
-            table = tables.apply(shape.getTableId());
-            shape.checkAgainst(table);
+            checkers = checkShape(shape, tables.apply(shape.getTableId()));
         } catch (LockstepException error) {
             return new Violation(0, error);
         }
-        List<Integer> wordColumns = shape.getWordColumns(table);
-        int firstAddendIndex = wordColumns.size() - shape.getAddColumns().size();
+        int firstAddendIndex = checkers.size() - shape.getAddColumns().size();
         Violation first = null;
-        for (int index = 0; index < wordColumns.size(); index++) {
+        for (int index = 0; index < checkers.size(); index++) {
             Violation violation = checkColumn(
-                    new ValueChecker(table, wordColumns.get(index)),
+                    checkers.get(index),
                     group.words().getColumn(index),
                     first == null ? group.words().getRowCount() : first.row(),
                     index >= firstAddendIndex);
@@ -122,9 +128,33 @@ public final class SegmentValidator {
         return first;
     }
 
+    /** Returns the checkers of a valid shape. They are cached, because a small segment has only a few rows of each shape. */
+    private List<ValueChecker> checkShape(ChangeShape shape, TableDefinition table) {
+        CheckedShape checked = checkedShapes.get(shape);
+        if (checked == null || checked.table() != table) {
+            shape.checkAgainst(table);
+            checked = new CheckedShape(
+                    table,
+                    shape.getWordColumns(table).stream()
+                            .map(column -> new ValueChecker(table, column))
+                            .toList());
+            if (checkedShapes.size() == MAX_CHECKED_SHAPE_COUNT) {
+                checkedShapes.clear();
+            }
+            checkedShapes.put(shape, checked);
+        }
+        return checked.checkers();
+    }
+
     private @Nullable Violation checkColumn(ValueChecker checker, long[] words, int rowCount, boolean isAddend) {
-        LongSet checkedHandles = new LongOpenHashSet();
         int row = 0;
+        while (row < rowCount && checker.isInRange(words[row])) {
+            row++;
+        }
+        if (row == rowCount) {
+            return null;
+        }
+        LongSet checkedHandles = new LongOpenHashSet();
         try {
             for (; row < rowCount; row++) {
                 long word = words[row];

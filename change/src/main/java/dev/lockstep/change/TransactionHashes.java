@@ -5,7 +5,13 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
-import java.util.function.IntToLongFunction;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Content hashes of transactions, by which a retry is compared with the original. A hash is a polynomial of the hashes
@@ -18,6 +24,17 @@ public final class TransactionHashes {
     private final long[] hashes;
     private final int changeCount;
 
+    /**
+     * What a table contributes to the hashes of its changes, which ALTER TABLE must not change.
+     *
+     * @param addedDefaults the defaults of the columns after the original ones; an insert that has them equals one that predates them
+     */
+    public record TableIdentity(long hash, int originalColumnCount, List<Expression> addedDefaults) {
+        public static TableIdentity ofId(int tableId) {
+            return new TableIdentity(tableId, Integer.MAX_VALUE, List.of());
+        }
+    }
+
     private TransactionHashes(long[] hashes, int changeCount) {
         this.hashes = hashes;
         this.changeCount = changeCount;
@@ -25,28 +42,23 @@ public final class TransactionHashes {
 
     /** Returns the hash of each transaction of a segment, identifying tables by id. */
     public static long[] hashTransactions(ChangeSegment segment) {
-        return hashSegment(segment, tableId -> tableId).getHashes();
+        return hashSegment(segment, TableIdentity::ofId).getHashes();
     }
 
     /** Hashes the transactions of a segment, identifying each table by the result of tableHasher for its id. */
-    public static TransactionHashes hashSegment(ChangeSegment segment, IntToLongFunction tableHasher) {
+    public static TransactionHashes hashSegment(ChangeSegment segment, IntFunction<TableIdentity> tableHasher) {
         ChangeList changes = new ChangeList();
         ValuePool pool = new ValuePool();
         int[] starts = segment.appendTo(changes, new ColumnCodec(), pool);
-        long[] shapeHashes = changes.getGroups().stream()
-                .mapToLong(group -> hashShape(group.shape(), tableHasher))
-                .toArray();
-        int[] nextRows = new int[shapeHashes.length];
+        long[][] changeHashes = changes.getGroups().stream()
+                .map(group -> hashChanges(group, tableHasher.apply(group.shape().getTableId()), pool))
+                .toArray(long[][]::new);
+        int[] nextRows = new int[changeHashes.length];
         long[] hashes = new long[starts.length - 1];
         for (int transaction = 0; transaction < hashes.length; transaction++) {
             for (int index = starts[transaction]; index < starts[transaction + 1]; index++) {
-                ChangeList.Group group = changes.getGroups().get(changes.getGroupIndex(index));
-                int row = nextRows[group.index()]++;
-                long changeHash = shapeHashes[group.index()];
-                for (long[] column : group.words().getColumns()) {
-                    changeHash = Hashing.combine(changeHash, pool.hash(column[row]));
-                }
-                hashes[transaction] = hashes[transaction] * BASE + changeHash;
+                int groupIndex = changes.getGroupIndex(index);
+                hashes[transaction] = hashes[transaction] * BASE + changeHashes[groupIndex][nextRows[groupIndex]++];
             }
         }
         return new TransactionHashes(hashes, changes.getChangeCount());
@@ -64,14 +76,36 @@ public final class TransactionHashes {
                 changeCount + nextChunk.changeCount);
     }
 
-    private static long hashShape(ChangeShape shape, IntToLongFunction tableHasher) {
+    private static long[] hashChanges(ChangeList.Group group, TableIdentity table, ValuePool pool) {
+        int firstOptionalColumn = group.shape().getKind().isInsert() ? table.originalColumnCount() : Integer.MAX_VALUE;
+        long[] hashes = new long[group.words().getRowCount()];
+        Arrays.fill(hashes, hashShape(group.shape(), table.hash(), firstOptionalColumn));
+        for (int column = 0; column < group.shape().getWordCount(); column++) {
+            long[] words = group.words().getColumn(column);
+            boolean isOptional = column >= firstOptionalColumn;
+            long defaultWord = isOptional
+                    ? Evaluator.evaluateConstant(
+                            Expressions.bindNow(table.addedDefaults().get(column - firstOptionalColumn), 0), pool)
+                    : Words.NULL;
+            for (int row = 0; row < hashes.length; row++) {
+                if (!isOptional || words[row] != defaultWord) {
+                    hashes[row] = Hashing.combine(hashes[row] + column, pool.hash(words[row]));
+                }
+            }
+        }
+        return hashes;
+    }
+
+    private static long hashShape(ChangeShape shape, long tableHash, int firstOptionalColumn) {
         if (shape.getKind().hasRule()) {
             return shape.getContentHash();
         }
         ByteWriter writer = new ByteWriter(32)
                 .writeEnum(shape.getKind())
-                .writeLong(tableHasher.applyAsLong(shape.getTableId()))
-                .writeIntList(shape.getSetColumns())
+                .writeLong(tableHash)
+                .writeIntList(shape.getSetColumns().stream()
+                        .filter(column -> column < firstOptionalColumn)
+                        .toList())
                 .writeIntList(shape.getAddColumns());
         return Hashing.hashBytes(writer.getArray(), 0, writer.getSize());
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.backup.BackupCommand;
+import dev.lockstep.cli.backup.RestoreCommand;
 import dev.lockstep.cli.bench.BenchCommand;
 import dev.lockstep.cli.bench.DemoCommand;
 import dev.lockstep.cli.bench.IsolationCommand;
@@ -31,6 +33,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             CertificatesCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             BenchCommand.class,
             IsolationCommand.class,
             VerifyCommand.class

@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -20,6 +22,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -162,6 +165,12 @@ final class KafkaSourceIT {
                                 .offset())
                         .isPositive();
             });
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, "compacted"),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
         }
         lockstep.execute("CREATE TABLE compacted (id int PRIMARY KEY)");
         createSource("compacted", "");
@@ -276,6 +285,20 @@ final class KafkaSourceIT {
         sendRecords(name, 0, formatRecord(name, "1"));
         createSource(name, "");
         lockstep.waitForRows("SELECT id FROM " + name, List.of("1"));
+    }
+
+    @Test
+    void acceptsAColumnAsSoonAsItIsAdded() throws Exception {
+        createTopicAndTable("widened");
+        createSource("widened", "");
+        sendRecords("widened", 0, formatRecord("widened", "1"));
+        lockstep.waitForRows("TABLE widened", List.of("1"));
+
+        lockstep.execute("ALTER TABLE widened ADD tier int DEFAULT 7");
+        sendRecords("widened", 0, formatRecord("widened", "2,\"tier\":8", "3"));
+
+        lockstep.waitForRows("TABLE widened", List.of("1|7", "2|8", "3|7"));
+        assertThat(cluster.getConnectorStatus("widened", "last_error")).doesNotContain("malformed");
     }
 
     private static void createTopicAndTable(String name) throws Exception {

@@ -39,9 +39,10 @@ final class ModuleDependencyTest {
                     .put("pgwire", List.of("query"))
                     .put("connectors", List.of("gateway"))
                     .put("server", List.of("gateway", "pgwire", "connectors"))
+                    .put("backup", List.of("server"))
                     .put("benchmarks", List.of("query", "client"))
                     .put("verifier", List.of())
-                    .put("cli", List.of("server", "benchmarks", "verifier", "testing"))
+                    .put("cli", List.of("backup", "benchmarks", "verifier", "testing"))
                     .buildOrThrow();
 
     private static final JavaClasses CLASSES = new ClassFileImporter()

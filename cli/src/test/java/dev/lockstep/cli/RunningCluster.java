@@ -41,7 +41,7 @@ final class RunningCluster {
 
     /** Starts the nodes that are not running. */
     void startNodes() throws Exception {
-        command.run("cluster start --workers 2 --gateways 2 --data-directory %s %s".formatted(directory, options));
+        command.run("cluster start --data-directory %s %s".formatted(directory, options));
         fetchNodes().forEach(node -> nodesById.put(node.get("id").asText(), node));
     }
 

@@ -24,6 +24,11 @@ public final class ChangeEvent {
         return page.timestamp();
     }
 
+    /** Returns a hash of the cluster's id and of its output up to this event, to store with the cursor. */
+    public long getFingerprint() {
+        return page.fingerprint();
+    }
+
     /** Returns whether the changes are the views' whole contents. */
     public boolean isSnapshot() {
         return page.isSnapshot();
@@ -39,7 +44,7 @@ public final class ChangeEvent {
         if (viewIndex < 0) {
             throw new IllegalArgumentException("viewName=%s is not one of %s".formatted(viewName, viewNames));
         }
-        return new Rows(schemas.get(viewIndex), viewIndex, page.parts());
+        return new Rows(schemas.get(viewIndex), viewIndex, page.parts(), true);
     }
 
     /** Returns the views that are in error. Their changes are withheld until an event carries the net change. */

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import com.google.common.collect.MapMaker;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteReader;
@@ -12,10 +13,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -42,7 +41,8 @@ public final class LockstepClient implements AutoCloseable {
     private final Connector connector;
     private final RequestChannels requests;
     private final Duration requestTimeout;
-    private final Map<TableDefinition, byte[]> defaultsByTable = Collections.synchronizedMap(new WeakHashMap<>());
+    private final Map<TableDefinition, byte[]> defaultsByTable =
+            new MapMaker().weakKeys().makeMap();
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(
@@ -96,7 +96,7 @@ public final class LockstepClient implements AutoCloseable {
         return RequestChannel.forwardCancellation(reply.thenApply(this::toQueryResult), reply);
     }
 
-    /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped. */
+    /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped, one of its names is reused, or a column is added that needs a value. */
     public TableDefinition getTable(String tableName) {
         Message.TableDescription description = describeTable(tableName);
         defaultsByTable.put(description.table(), description.defaults());
@@ -168,7 +168,7 @@ public final class LockstepClient implements AutoCloseable {
         return new QueryResult(
                 end.timestamp(),
                 IntStream.range(0, end.schemas().size())
-                        .mapToObj(index -> new Rows(end.schemas().get(index), index, reply.pages()))
+                        .mapToObj(index -> new Rows(end.schemas().get(index), index, reply.pages(), false))
                         .toList(),
                 end.rowCounts());
     }

@@ -43,6 +43,7 @@ public final class Producer implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
+    private final Map<TableDefinition, ChangeDraft> otherDrafts = new HashMap<>();
 
     /** Guarded by its own monitor, so that the end of the producer need not wait for an open transaction. */
     private final List<CompletableFuture<Commit>> unsentCommits = new ArrayList<>();
@@ -114,10 +115,17 @@ public final class Producer implements AutoCloseable {
     ChangeDraft getDraft(TableDefinition table) {
         ChangeDraft draft = draftsByTableId.get(table.id());
         if (draft == null) {
-            draft = new ChangeDraft(table, () -> defaultsByTable.apply(table), builder);
+            draft = createDraft(table);
             draftsByTableId.put(table.id(), draft);
-            channel.declareTable(table);
         } else if (draft.getTable() != table && !draft.getTable().equals(table)) {
+            draft = switchDraft(draft, table);
+        }
+        return draft;
+    }
+
+    /** Returns the draft for another definition of a table that was altered. */
+    private ChangeDraft switchDraft(ChangeDraft draft, TableDefinition table) {
+        if (!isFromThisCluster(table) || !isFromThisCluster(draft.getTable())) {
             throw LockstepException.format(
                     ErrorCode.HISTORY_MISMATCH,
                     "tables \"%s\" and \"%s\" both have id=%d, so one is from another cluster or a discarded history",
@@ -125,7 +133,26 @@ public final class Producer implements AutoCloseable {
                     table.name(),
                     table.id());
         }
-        return draft;
+        otherDrafts.put(draft.getTable(), draft);
+        ChangeDraft other = otherDrafts.computeIfAbsent(table, this::createDraft);
+        draftsByTableId.put(table.id(), other);
+        return other;
+    }
+
+    private boolean isFromThisCluster(TableDefinition table) {
+        try {
+            return defaultsByTable.apply(table).size() == table.columns().size();
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.UNDEFINED_TABLE) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    private ChangeDraft createDraft(TableDefinition table) {
+        channel.declareTable(table);
+        return new ChangeDraft(table, () -> defaultsByTable.apply(table), builder);
     }
 
     ValuePool getPool() {

@@ -5,6 +5,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
@@ -25,10 +26,12 @@ public final class Rows {
     private final List<Column> columns;
     private final int index;
     private final List<Message.EncodedRows> pages;
+    private final boolean isFromFeed;
     private @Nullable Decoded decoded;
 
-    /** Selects the pages with this index. */
-    Rows(List<Column> columns, int index, List<Message.EncodedRows> pages) {
+    /** Selects the pages with this index. Those of a feed have the format of {@link DeltaDecoder}. */
+    Rows(List<Column> columns, int index, List<Message.EncodedRows> pages, boolean isFromFeed) {
+        this.isFromFeed = isFromFeed;
         this.columns = columns;
         this.index = index;
         this.pages = pages;
@@ -100,10 +103,12 @@ public final class Rows {
     private Decoded decodePages() {
         if (decoded == null) {
             decoded = new Decoded(new Batch(columns.size(), getRowCount()), new ValuePool());
-            ColumnCodec codec = new ColumnCodec();
+
             for (Message.EncodedRows page : pages) {
-                if (page.index() == index) {
-                    codec.decodeBatch(new ByteReader(page.bytes()), decoded.batch(), decoded.pool());
+                if (page.index() == index && isFromFeed) {
+                    new DeltaDecoder().decode(new ByteReader(page.bytes()), decoded.batch(), decoded.pool());
+                } else if (page.index() == index) {
+                    new ColumnCodec().decodeBatch(new ByteReader(page.bytes()), decoded.batch(), decoded.pool());
                 }
             }
         }

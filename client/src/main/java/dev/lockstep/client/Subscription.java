@@ -15,6 +15,7 @@ public final class Subscription implements AutoCloseable {
     private final FeedProtocol protocol;
     private final SubscriptionListener listener;
     private final LongConsumer timestampObserver;
+    private final boolean isMerged;
     private final EventLoop eventLoop;
     private final Connection connection;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -26,6 +27,7 @@ public final class Subscription implements AutoCloseable {
             LongConsumer timestampObserver) {
         this.protocol = new FeedProtocol(request, this::deliverEvent);
         this.listener = listener;
+        this.isMerged = request.minInterval().isPositive();
         this.timestampObserver = timestampObserver;
 
         this.eventLoop = connector.selectEventLoop();
@@ -99,6 +101,11 @@ public final class Subscription implements AutoCloseable {
         @Override
         public void handleMessage(Message message) {
             protocol.handleMessage(message);
+        }
+
+        @Override
+        public Connection.Kind getKind() {
+            return isMerged ? Connection.Kind.MERGED_FEED : Connection.Kind.UNMERGED_FEED;
         }
 
         @Override

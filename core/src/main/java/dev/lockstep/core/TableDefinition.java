@@ -1,14 +1,19 @@
 package dev.lockstep.core;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The shape of a base table.
  *
  * @param id unique among tables and views, and never reused
+ * @param columns in the order of their creation, including the {@linkplain Column#isDropped dropped} ones
  * @param primaryKey column indexes; empty for a multiset table
+ * @param addedColumnCount how many of the last columns ALTER TABLE has added; not encoded, and so 0 in a client
  */
-public record TableDefinition(int id, String name, List<Column> columns, List<Integer> primaryKey) {
+public record TableDefinition(
+        int id, String name, List<Column> columns, List<Integer> primaryKey, int addedColumnCount) {
     /** The read-only system table that gets a row for each update of an absent key, at the update's timestamp. */
     public static final TableDefinition MISSED_UPDATES = new TableDefinition(
             0,
@@ -25,6 +30,38 @@ public record TableDefinition(int id, String name, List<Column> columns, List<In
         primaryKey = List.copyOf(primaryKey);
     }
 
+    public TableDefinition(int id, String name, List<Column> columns, List<Integer> primaryKey) {
+        this(id, name, columns, primaryKey, 0);
+    }
+
+    /** Returns the number of columns that the table was created with. */
+    public int getOriginalColumnCount() {
+        return columns.size() - addedColumnCount;
+    }
+
+    /** Returns the indexes of the columns that are not dropped. */
+    public List<Integer> listVisibleColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> !columns.get(index).isDropped())
+                .boxed()
+                .toList();
+    }
+
+    public TableDefinition withName(String newName) {
+        return new TableDefinition(id, newName, columns, primaryKey, addedColumnCount);
+    }
+
+    /** Returns this table with {@code newColumns}, which may differ in number only by added columns. */
+    public TableDefinition withColumns(List<Column> newColumns) {
+        return new TableDefinition(id, name, newColumns, primaryKey, newColumns.size() - getOriginalColumnCount());
+    }
+
+    public TableDefinition withColumn(int index, Column column) {
+        List<Column> newColumns = new ArrayList<>(columns);
+        newColumns.set(index, column);
+        return withColumns(newColumns);
+    }
+
     public boolean hasPrimaryKey() {
         return !primaryKey.isEmpty();
     }
@@ -32,7 +69,7 @@ public record TableDefinition(int id, String name, List<Column> columns, List<In
     /** Returns the index of the column, or throws UNDEFINED_COLUMN. */
     public int getColumnIndex(String columnName) {
         for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).name().equals(columnName)) {
+            if (columns.get(index).name().equals(columnName) && !columnName.isEmpty()) {
                 return index;
             }
         }

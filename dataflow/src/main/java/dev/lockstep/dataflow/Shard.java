@@ -4,11 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.change.StatementHeader;
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.exchange.PayloadReader;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.graph.BackfillScheduler;
 import dev.lockstep.dataflow.graph.Graph;
@@ -39,7 +40,6 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
-import dev.lockstep.state.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -68,7 +68,7 @@ public final class Shard implements AutoCloseable {
     private final StateStore store;
     private final ErrorCounts errors;
     private final OperatorTimer timer = new OperatorTimer();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final PayloadReader payloadReader;
     private final BaseTables tables;
     private final UnavailableTables unavailableTables;
     private final ShardReader reader;
@@ -80,6 +80,7 @@ public final class Shard implements AutoCloseable {
     private final ViewChecksums checksums;
     private List<InputSegment> segments = List.of();
 
+    private Routes routes;
     private int stageCount;
     private int nextStage;
     private boolean countsMissedUpdates;
@@ -89,7 +90,7 @@ public final class Shard implements AutoCloseable {
 
     /** Creates an empty shard with the empty catalog. */
     public Shard(ShardConfiguration configuration) {
-        this(configuration, new StateStore(configuration.memoryBudget()), PlanState.EMPTY, false);
+        this(configuration, configuration.createStore(), PlanState.EMPTY, false);
     }
 
     /** Creates a shard over a store that is empty or restored. */
@@ -103,53 +104,30 @@ public final class Shard implements AutoCloseable {
         unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount, store.getPool());
-        extraOutbox = new Outbox(shardCount);
+        extraOutbox = new Outbox(shardCount, store.getPool());
+        routes = Routes.createSeparate(shardCount);
         ShardContext context = new ShardContext(
                 shardIndex, shardCount, this::getLimits, store, new Scratch(), errors, timer, this::reportFailure);
         heap = context.scratch().getHeap();
         heap.attachShard(store.getAllocator(), timer::getRunningOperator, this::reportFailure);
         GrowthLimiter.limitShard(context);
         plans = new PlanManager(context, tables, reader, outboxes);
-        control = new ShardControl(context, plans, configuration.backfillRowsPerStep(), planState.control());
+        payloadReader = new PayloadReader(
+                shardIndex, store.getPool(), (section, _) -> receiveSection(section), plans::receiveRun);
+        control = new ShardControl(
+                context, plans, () -> routes, configuration.backfillRowsPerStep(), planState.control());
         plans.restoreState(planState, isRescaled);
         checksums = new ViewChecksums(store, plans.getActiveCatalog().getVersion());
         control.restoreFailures(planState.control().unloggedFailures());
         reader.recordErrors(listErrors());
     }
 
-    /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may need all rows. */
-    public boolean needsDeferredParts(StepInput input) {
-        if (MissedUpdates.isCheckDue(getTimestamp(), input.timestamp())
-                && !tables.getMissedUpdates().getTable().isLoaded()) {
-            return true;
-        }
-        return (input.partCount() > 1
-                        || input.catalog() != null
-                        || plans.isBackfilling()
-                        || !input.control().failures().isEmpty())
-                && !tables.isLoaded();
+    /** Sets how {@link #runStage} divides its payloads. By default each destination shard is a route. */
+    public void setRoutes(Routes newRoutes) {
+        routes = newRoutes;
     }
 
-    /** Returns whether {@link #runStage} must wait for more of {@link ShardRestorer#getDeferredParts}. */
-    public boolean needsDeferredParts(int stage, List<byte[]> inbox) {
-        if (stage != PhysicalNode.SOURCE_STAGE || tables.isLoaded()) {
-            return false;
-        }
-        List<ByteReader> tableChanges = new ArrayList<>();
-        for (byte[] payload : inbox) {
-            for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
-                Section section = Section.readFrom(sections);
-                if (section.channel() == Section.TABLE_CHANGES) {
-                    tableChanges.add(section.body());
-                } else if (section.channel() == Section.WRITE_CHANGES && WriteVote.editsKeylessTable(section.body())) {
-                    return true;
-                }
-            }
-        }
-        return tables.needsMissingRows(tableChanges) || (vote != null && vote.editsKeylessTable());
-    }
-
-    /** Starts a timestamp and returns its number of stages without a vote, which is the same on all shards. */
+    /** Starts a timestamp and returns the most stages that it takes without a vote, which is the same on all shards. */
     public int beginStep(StepInput input) {
         checkBetweenSteps();
         checkArgument(
@@ -174,6 +152,7 @@ public final class Shard implements AutoCloseable {
         for (Graph graph : plans.getGraphs()) {
             stageCount = Math.max(stageCount, graph.getStageCount());
         }
+        stageCount += plans.isReplacingViews() ? 1 : 0;
         nextStage = 0;
         extraStageCount = 0;
 
@@ -181,8 +160,8 @@ public final class Shard implements AutoCloseable {
     }
 
     /**
-     * Runs the next stage and returns its payloads by destination, with null for none. There is never one for this shard
-     * itself, and none at all after the last stage.
+     * Runs the next stage and returns its payloads by route, with null for none. They have nothing for this shard
+     * itself, and there are none after the last stage.
      *
      * @param inbox in any order, and unchanged until the step ends; payloads may be concatenated or merged by a
      *     {@link PayloadCombiner}
@@ -199,20 +178,15 @@ public final class Shard implements AutoCloseable {
 
     private byte[] @Nullable [] processInbox(int stage, List<byte[]> inbox) {
 
-        inbox.forEach(prefetcher::prefetchArray);
-        for (byte[] payload : inbox) {
-            for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
-                receiveSection(Section.readFrom(sections));
-            }
-        }
+        inbox.forEach(payloadReader::readPayload);
         if (stage < inputPartCount - 1) {
             routeSegments(extraOutbox);
             extraStageCount++;
-            return extraOutbox.takePayloads();
+            return extraOutbox.takePayloads(routes);
         }
         if (stage - extraStageCount == PhysicalNode.SOURCE_STAGE && vote != null && !vote.runRound(extraOutbox)) {
             extraStageCount++;
-            return extraOutbox.takePayloads();
+            return extraOutbox.takePayloads(routes);
         }
         return runPlanStage(stage - extraStageCount);
     }
@@ -225,7 +199,7 @@ public final class Shard implements AutoCloseable {
 
     /** Returns whether a stage remains to be run. All shards have the same number of stages. */
     public boolean hasNextStage() {
-        return nextStage - extraStageCount < stageCount;
+        return nextStage - extraStageCount < stageCount - plans.getSkippedStageCount();
     }
 
     private byte[] @Nullable [] runPlanStage(int stage) {
@@ -239,7 +213,10 @@ public final class Shard implements AutoCloseable {
             tables.apply(control::pushTableDelta);
         }
         plans.finishStage(stage);
-        return outbox.takePayloads();
+        if (control.getBackfills().isActivating()) {
+            plans.compareReplacedViews(stageCount - 1 - stage, outbox);
+        }
+        return outbox.takePayloads(routes);
     }
 
     /**
@@ -259,6 +236,7 @@ public final class Shard implements AutoCloseable {
         }
         List<ViewDelta> deltas = new ArrayList<>();
         plans.getActiveGraph().takeFlushedSinks().forEach(sink -> sink.takeDeltas(deltas));
+        plans.getReplacements().replaceDeltas(deltas);
         Set<Integer> failedViewIds = control.getFailures().listFailedViews().keySet();
         deltas.removeIf(delta -> failedViewIds.contains(delta.viewId()));
         if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
@@ -319,9 +297,9 @@ public final class Shard implements AutoCloseable {
         store.markCheckpoint();
     }
 
-    /** Notes that the checkpoint at {@code timestamp} is complete, so that the changes before it can be forgotten. */
-    public void confirmCheckpoint(long timestamp) {
-        store.confirmCheckpoint(timestamp);
+    /** Notes that a checkpoint is complete, so that the changes before it can be forgotten and its history offloaded. */
+    public void confirmCheckpoint(CheckpointManifest manifest) {
+        store.confirmCheckpoint(manifest);
     }
 
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
@@ -412,10 +390,12 @@ public final class Shard implements AutoCloseable {
             case Section.WRITE_TRANSACTION, Section.WRITE_CHANGES, Section.WRITE_VOTE ->
                 openVote().receiveSection(section);
             case Section.MISSED_UPDATE_COUNTS -> tables.getMissedUpdates().addRowCounts(section.body());
+            case Section.VIEW_DIFFERENCE -> plans.getReplacements().receiveRows(section.body());
+            case Section.TABLE_COPY -> plans.receiveTableChanges(section.body());
             case Section.BACKFILL_DONE -> control.getBackfills().receiveReport(section.body());
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
-            default -> plans.receiveSection(section);
+            default -> throw new IllegalArgumentException("a section has the unknown channel=" + section.channel());
         }
     }
 

@@ -10,6 +10,7 @@ import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ShardReader;
+import dev.lockstep.dataflow.table.AddedColumn;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.OverflowSums;
@@ -17,14 +18,16 @@ import dev.lockstep.dataflow.table.RoutedChanges;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +52,7 @@ public final class TableReplay implements AutoCloseable {
     public TableReplay(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
         this.configuration = configuration;
         this.tableId = tableId;
-        this.store = new StateStore(configuration.memoryBudget());
+        this.store = configuration.createStore();
         this.planState = manifests.isEmpty()
                 ? PlanState.EMPTY
                 : PlanState.decode(manifests.getFirst().metadata());
@@ -58,31 +61,23 @@ public final class TableReplay implements AutoCloseable {
                     store,
                     configuration.getRange(),
                     manifests.stream()
-                            .map(manifest -> manifest.selectState(
-                                    Set.of(BaseTable.getStateName(tableId), OverflowSums.getStateName(tableId))))
+                            .map(manifest -> manifest.selectState(listStateNames()))
                             .toList());
         }
     }
 
     public List<CheckpointManifest.Part> getParts() {
-        return restorer == null
-                ? List.of()
-                : Stream.concat(restorer.getParts().stream(), restorer.getDeferredParts().getParts().stream())
-                        .toList();
+        return restorer == null ? List.of() : restorer.getParts();
     }
 
     public void acceptPart(byte[] bytes) {
-        if (requireNonNull(restorer).isComplete()) {
-            restorer.getDeferredParts().acceptPart(bytes);
-        } else {
-            restorer.acceptPart(bytes);
-        }
+        requireNonNull(restorer).acceptPart(bytes);
     }
 
     public void finishRestore() {
         tables = new BaseTables(store, configuration.shardIndex(), configuration.shardCount());
         reader = new ShardReader(store, tables);
-        applyCatalog(Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog()));
+        applyCatalog(getCheckpointCatalog());
     }
 
     /** Applies the next timestamp. {@code input} holds the segments of all shards, and {@code outcomes} those of its conditional transactions. */
@@ -125,6 +120,21 @@ public final class TableReplay implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private Catalog getCheckpointCatalog() {
+        return Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog());
+    }
+
+    private Set<String> listStateNames() {
+        Set<String> names = new HashSet<>(List.of(BaseTable.getStateName(tableId), OverflowSums.getStateName(tableId)));
+        if (getCheckpointCatalog().findRelation(tableId) instanceof CatalogTable table) {
+            IntStream.range(
+                            table.definition().getOriginalColumnCount(),
+                            table.columns().size())
+                    .forEach(column -> names.add(AddedColumn.getStateName(tableId, column)));
+        }
+        return names;
     }
 
     private void applyCatalog(Catalog catalog) {

@@ -40,10 +40,15 @@ final class RandomPlanTest {
     private Map<Integer, Multiset<List<Long>>> previousRows = Map.of();
     private Catalog catalog = Catalog.EMPTY;
     private int nextSinkNumber;
+    private boolean replicatesTables;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("lockstep.firstSeed", 0);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("lockstep.seedCount", 120));
+    }
+
+    static LongStream listEveryThirdSeed() {
+        return listSeeds().filter(seed -> seed % 3 == 1);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -73,12 +78,19 @@ final class RandomPlanTest {
         }
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listEveryThirdSeed")
+    void matchesFromScratchEvaluationWithReplicatedTables(long seed) {
+        replicatesTables = true;
+        matchesFromScratchEvaluation(seed);
+    }
+
     private Catalog changePlan(long seed, Random random) {
         sinkNumbers.removeIf(_ -> random.nextInt(4) == 0);
         for (int count = sinkNumbers.isEmpty() ? 3 : random.nextInt(3); count > 0; count--) {
             sinkNumbers.add(nextSinkNumber++);
         }
-        PhysicalPlan plan = RandomPlans.generatePlan(seed, sinkNumbers);
+        PhysicalPlan plan = RandomPlans.generatePlan(seed, sinkNumbers, replicatesTables);
         catalog = TestTables.createCatalog(catalog, plan);
         plansByVersion.put(catalog.getVersion(), plan);
         return catalog;

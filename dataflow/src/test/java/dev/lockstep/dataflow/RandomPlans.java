@@ -39,10 +39,12 @@ final class RandomPlans {
 
     private final PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
     private Random random = new Random(0);
+    private boolean replicatesTables;
 
     /** Returns a plan with one sink per number. A number's views are the same in every plan of one seed. */
-    static PhysicalPlan generatePlan(long seed, Collection<Integer> sinkNumbers) {
+    static PhysicalPlan generatePlan(long seed, Collection<Integer> sinkNumbers, boolean replicatesTables) {
         RandomPlans plans = new RandomPlans();
+        plans.replicatesTables = replicatesTables;
         for (int sinkNumber : sinkNumbers) {
             // Two sinks draw the same stream, so that a later plan often extends the operators of an earlier one.
             plans.random = new Random(Hashing.combine(seed, sinkNumber / 2));
@@ -86,6 +88,10 @@ final class RandomPlans {
     }
 
     private PhysicalNode addOperator(PhysicalNode input, int depth) {
+        if (replicatesTables && random.nextBoolean()) {
+            JoinKind kind = choose(List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI));
+            return addJoin(input, depth, kind, Operator.RightAccess.TABLE);
+        }
         return switch (random.nextInt(13)) {
             case 0 -> builder.add(new Operator.Filter(call("<", generateValue(), literal(25)), false), input);
             case 1 -> project(input, call("%", number(1), literal(4)), generateValue(), text(2));
@@ -202,6 +208,10 @@ final class RandomPlans {
         JoinKind kind = choose(List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI));
         Operator.RightAccess access =
                 choose(List.of(Operator.RightAccess.MULTIMAP, Operator.RightAccess.UNIQUE, Operator.RightAccess.TABLE));
+        return addJoin(input, depth, kind, access);
+    }
+
+    private PhysicalNode addJoin(PhysicalNode input, int depth, JoinKind kind, Operator.RightAccess access) {
         List<Integer> keys = access == Operator.RightAccess.MULTIMAP && random.nextInt(3) == 0 ? List.of() : List.of(0);
         PhysicalNode right = switch (access) {
             case TABLE -> builder.addScan(TestTables.TABLES.get(random.nextInt(2)), List.of(0, 2, 3));
@@ -212,12 +222,12 @@ final class RandomPlans {
         List<Integer> output = kind.hasRightColumns() ? List.of(0, 4, 2) : COLUMN_INDEXES;
         Operator.Join join = new Operator.Join(kind, keys, keys, residual, output, access);
         if (random.nextBoolean()) {
-            return builder.add(join, builder.add(new Operator.Exchange(keys), input), right);
+            return addExchangeAndJoin(join, input, right);
         }
         Measure sum = new Measure(Expressions.TRUE, new Measure.Value(generateValue()));
         List<Expression> coarse = List.of(number(0), call("/", number(1), literal(10)), text(2));
         PhysicalNode left = builder.add(new Operator.Combine(coarse, List.of(sum), random.nextBoolean()), input);
-        PhysicalNode joined = builder.add(join, builder.add(new Operator.Exchange(keys), left), right);
+        PhysicalNode joined = addExchangeAndJoin(join, left, right);
         Measure carried = new Measure(call("<>", number(1), literal(2)), new Measure.InputMeasure(0));
         PhysicalNode combined =
                 builder.add(new Operator.Combine(List.of(number(0), text(2)), List.of(carried), true), joined);
@@ -235,6 +245,12 @@ final class RandomPlans {
                 : Expressions.and(
                         call(">=", point, call("-", center, literal(2))),
                         call("<", point, call("*", center, literal(choose(List.of(1, 2))))));
+    }
+
+    /** Some of the copies stay open, and others close as their table grows. */
+    private PhysicalNode addExchangeAndJoin(Operator.Join join, PhysicalNode left, PhysicalNode right) {
+        PhysicalNode joined = builder.add(join, builder.add(new Operator.Exchange(join.leftKeys()), left), right);
+        return replicatesTables ? builder.addBypass(joined, choose(List.of(3, 10, 100))) : joined;
     }
 
     private PhysicalNode project(PhysicalNode input, Expression... expressions) {

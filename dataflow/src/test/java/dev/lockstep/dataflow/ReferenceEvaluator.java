@@ -83,7 +83,7 @@ final class ReferenceEvaluator {
             case Operator.Scan scan -> scanTable(scan, node);
             case Operator.Constant constant -> constant.rows().stream().map(cells -> evaluateAll(cells, new long[0]));
             case Operator.Exchange _, Operator.Input _ -> input;
-            case Operator.Union _, Operator.Index _ ->
+            case Operator.Union _, Operator.Bypass _, Operator.Index _ ->
                 node.inputs().stream().flatMap(id -> rowsByNode.get(id).stream());
             case Operator.Filter filter -> input.filter(row -> isTrue(filter.predicate(), row, errors));
             case Operator.Project project ->

@@ -14,6 +14,7 @@ import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -21,12 +22,16 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.checkpoint.PartSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +42,14 @@ final class ReplicatedEngine implements AutoCloseable {
     private static final int REPLICA_COUNT = 2;
 
     private final Random random;
-    private final PayloadCombiner combiner = new PayloadCombiner();
+    private final Map<Integer, PayloadCombiner> combinersByShardCount = new HashMap<>();
     private final List<List<Shard>> replicas = new ArrayList<>();
     private final List<byte[]> parts = new ArrayList<>();
     private List<CheckpointManifest> manifests = List.of();
     private ShardConfiguration configuration;
     private final @Nullable ShardSupervisor supervisor;
     private ControlRecord control = ControlRecord.NONE;
+    private int stageCount;
 
     ReplicatedEngine(ShardConfiguration configuration, Random random) {
         this(configuration, random, null);
@@ -91,6 +97,11 @@ final class ReplicatedEngine implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the number of stages of the last timestamp. */
+    int getStageCount() {
+        return stageCount;
+    }
+
     private void runStages() {
         List<List<byte[] @Nullable []>> outboxes = List.of();
         for (int stage = 0; replicas.getFirst().getFirst().hasNextStage(); stage++) {
@@ -113,6 +124,7 @@ final class ReplicatedEngine implements AutoCloseable {
                 }
             }
             outboxes = sent;
+            stageCount = stage + 1;
         }
     }
 
@@ -125,7 +137,14 @@ final class ReplicatedEngine implements AutoCloseable {
             }
         }
         Collections.shuffle(inbox, random);
-        return random.nextBoolean() ? List.of(combiner.combine(inbox)) : inbox;
+        return random.nextBoolean() ? combinePayloads(inbox) : inbox;
+    }
+
+    private List<byte[]> combinePayloads(List<byte[]> payloads) {
+        int shardCount = configuration.shardCount();
+        PayloadCombiner combiner = combinersByShardCount.computeIfAbsent(shardCount, PayloadCombiner::new);
+        return Stream.ofNullable(combiner.combinePayloads(payloads, Routes.createShared(shardCount))[0])
+                .toList();
     }
 
     /** Restores one replica from the other's incremental checkpoint, or both if the shard count changes. */
@@ -190,9 +209,15 @@ final class ReplicatedEngine implements AutoCloseable {
         return replicas.get(random.nextInt(REPLICA_COUNT));
     }
 
+    /** Every second shard offloads all that it can. */
+    private PartSource createPartSource(int shardIndex) {
+        return new TestPartSource(parts, shardIndex % 2 == 1 ? 1 : Long.MAX_VALUE);
+    }
+
     private List<Shard> createShards(Function<ShardConfiguration, Shard> factory) {
         List<Shard> shards = IntStream.range(0, configuration.shardCount())
-                .mapToObj(index -> factory.apply(configuration.withShardIndex(index)))
+                .mapToObj(index ->
+                        factory.apply(configuration.withShardIndex(index).withPartSource(createPartSource(index))))
                 .toList();
         if (supervisor != null) {
             shards.forEach(shard -> shard.getControl().setSupervisor(supervisor));

@@ -166,6 +166,46 @@ final class ShardTest {
         }
     }
 
+    /** Bounds cannot decide a remainder, so that join examines half of the 4,000,000 pairs. */
+    @ParameterizedTest
+    @CsvSource({"INNER, -, false", "AS_OF, -, false", "AS_OF, %, true"})
+    void joinExaminesOnlyPairsThatBoundsAllow(JoinKind kind, String operator, boolean exceedsLimit) {
+        Expression distance = call(operator, number(1), call("+", number(3), literal(1)));
+        Expression residual = Expressions.and(call("<=", number(3), number(1)), call("<", distance, literal(0)));
+        ResourceLimits limits = new ResourceLimits(Long.MAX_VALUE, 60_000, Long.MAX_VALUE);
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, 2).withLimits(limits), random)) {
+            step(engine, createPlan(builder -> addJoin(builder, kind, residual)));
+            insertRows(FACTS, 0, 2_000, id -> 0);
+            step(engine, null);
+            insertRows(OTHERS, 0, 2_000, id -> 0);
+            assertThat(listFailedViews(step(engine, null))).hasSize(exceedsLimit ? 1 : 0);
+            assertThat(engine.readView(JOIN_VIEW, timestamp, pool))
+                    .hasSize(exceedsLimit ? 0 : 2_000)
+                    .allMatch(row -> row.getFirst().equals(row.getLast()));
+        }
+    }
+
+    @Test
+    void joinDiscardsIndexThatOutgrowsTheHeap(@TempDir Path directory) {
+        try (MemoryBudget budget = MemoryBudget.create(256 << 20, 4 << 20, Long.MAX_VALUE, directory);
+                LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false)) {
+            catalog = TestTables.createCatalog(
+                    catalog, createPlan(builder -> addJoin(builder, call("<", number(1), number(3)))));
+            engine.step(1, List.of(), catalog);
+            long maxUsedBytes = 0;
+            for (int index = 0; index < 60; index++) {
+                insertRows(FACTS, 5_000 * index, 5_000 * (index + 1), id -> 0);
+                insertRows(OTHERS, index + 1, index + 2, id -> 0);
+                StepOutput output = engine.step(index + 2L, segments, null).getFirst();
+                segments.clear();
+                assertThat(output.deltas()).extracting(ViewDelta::rowCount).containsExactly(index + 1);
+                maxUsedBytes = Math.max(maxUsedBytes, budget.getHeap().getUsedBytes());
+            }
+            assertThat(maxUsedBytes).isPositive();
+        }
+    }
+
     @Test
     void refusesCheckpointThatLacksState() {
         ShardConfiguration configuration = ShardConfiguration.of(0, 1);
@@ -520,8 +560,12 @@ final class ShardTest {
 
     /** The pairs of values of the facts and the others with one key. */
     private static void addJoin(PhysicalPlanBuilder builder, Expression residual) {
-        Operator.Join join = new Operator.Join(
-                JoinKind.INNER, List.of(0), List.of(0), residual, List.of(1, 3), Operator.RightAccess.MULTIMAP);
+        addJoin(builder, JoinKind.INNER, residual);
+    }
+
+    private static void addJoin(PhysicalPlanBuilder builder, JoinKind kind, Expression residual) {
+        Operator.Join join =
+                new Operator.Join(kind, List.of(0), List.of(0), residual, List.of(1, 3), Operator.RightAccess.MULTIMAP);
         PhysicalNode pairs = builder.add(join, scanByKey(builder, FACTS), scanByKey(builder, OTHERS));
         builder.add(
                 createSink(JOIN_VIEW, List.of(number(0), number(1)), List.of(), false),

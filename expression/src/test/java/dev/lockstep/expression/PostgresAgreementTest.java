@@ -19,14 +19,16 @@ import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.function.FunctionRegistry;
 import dev.lockstep.expression.function.Overload;
 import dev.lockstep.expression.value.TemporalField;
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -51,7 +53,33 @@ class PostgresAgreementTest {
             List.of("^a", "b+|bc", "(a)(b)?", "\\s+", "[[:upper:]]", "(", "x*", "^hello.*?,");
 
     /** StrictMath and the C library may differ in the last two bits. */
-    private static final Set<ScalarFunction> TRANSCENDENTAL = EnumSet.range(ScalarFunction.POWER, ScalarFunction.ATAN2);
+    private static final Set<ScalarFunction> TRANSCENDENTAL = Stream.of(
+                    "power", "cbrt", "exp", "ln", "log", "sin", "cos", "tan", "asin", "acos", "atan", "atan2")
+            .map(name -> ScalarFunction.findBySqlName(name).orElseThrow())
+            .collect(Collectors.toSet());
+
+    /** PostgreSQL's equivalents of the functions that have no SQL name. */
+    private static final Map<ScalarFunction, String> INTERNAL_TEMPLATES = Map.of(
+            ScalarFunction.PARSE_IN_ZONE,
+            "parse_in_zone(%s, %s)",
+            ScalarFunction.FORMAT_IN_ZONE,
+            "format_in_zone(%s, %s)",
+            ScalarFunction.SQRT_AT_SCALE,
+            "round(sqrt(round(%1$s, 100)), scale(%1$s))",
+            ScalarFunction.SHORTEST_DECIMAL,
+            "shortest_decimal(%s)",
+            ScalarFunction.QUOTE_ELEMENT,
+            "left(substr(ARRAY[%1$s]::text, 2), -1) || left(%1$s, 0)",
+            ScalarFunction.ELEMENT_COUNT,
+            "cardinality(%s::text[])",
+            ScalarFunction.ELEMENT_AT,
+            "(%s::text[])[%s]",
+            ScalarFunction.HAS_ELEMENT,
+            "CASE WHEN %2$s IS NOT NULL THEN %2$s = ANY (%1$s::text[]) END",
+            ScalarFunction.JOIN_ELEMENTS,
+            "array_to_string(%s::text[], %s)",
+            ScalarFunction.CONCATENATE_ARRAYS,
+            "(%1$s::text[] || %2$s::text[])::text || left(%1$s || %2$s, 0)");
 
     private static PostgresComparison comparison;
 
@@ -78,8 +106,7 @@ class PostgresAgreementTest {
 
     static Stream<ScalarFunction> getOverloadedFunctions() {
         return Arrays.stream(ScalarFunction.values())
-                .filter(function -> !FunctionRegistry.getOverloads(function).isEmpty())
-                .filter(function -> function.compareTo(ScalarFunction.PARSE_IN_ZONE) < 0);
+                .filter(function -> !FunctionRegistry.getOverloads(function).isEmpty());
     }
 
     @ParameterizedTest
@@ -88,6 +115,10 @@ class PostgresAgreementTest {
         for (Overload overload : FunctionRegistry.getOverloads(function)) {
             boolean isApproximate = overload.result() == TypeKind.DOUBLE && TRANSCENDENTAL.contains(function);
             comparison.setAgreement(isApproximate ? PostgresAgreementTest::isWithinTwoUlps : String::equals);
+            if (function == ScalarFunction.SHORTEST_DECIMAL) {
+                comparison.setAgreement((expected, actual) ->
+                        expected.equals(actual) || new BigDecimal(expected).compareTo(new BigDecimal(actual)) == 0);
+            }
             List<List<DataType>> typeChoices =
                     overload.parameters().stream().map(SampleValues::getTypes).toList();
             for (List<DataType> types : Lists.cartesianProduct(typeChoices)) {
@@ -189,7 +220,12 @@ class PostgresAgreementTest {
         String probe = template.formatted(
                 types.stream().map(type -> "(NULL::" + type + ")").toArray());
         if (comparison.evaluateInPostgres(List.of(probe)).getFirst().startsWith("error 42")) {
-            assertThatThrownBy(binder::get, probe).isInstanceOf(LockstepException.class);
+            assertThatThrownBy(binder::get, probe)
+                    .isInstanceOfSatisfying(
+                            LockstepException.class,
+                            failure -> assertThat(failure.getCode().getSqlState())
+                                    .as(probe)
+                                    .startsWith("42"));
         } else {
             comparison.compare(template, binder.get(), types, values);
         }
@@ -209,6 +245,9 @@ class PostgresAgreementTest {
     }
 
     private static String getSqlTemplate(ScalarFunction function, int argumentCount) {
+        if (INTERNAL_TEMPLATES.containsKey(function)) {
+            return INTERNAL_TEMPLATES.get(function);
+        }
         String name = function.getDisplayName().replace("%", "%%");
         if (function == ScalarFunction.NEGATE || function == ScalarFunction.BIT_NOT) {
             return function == ScalarFunction.NEGATE ? "- %s" : "~ %s";
@@ -223,11 +262,24 @@ class PostgresAgreementTest {
     }
 
     private static List<String> getArgumentValues(ScalarFunction function, List<DataType> types, int index) {
+        boolean isArray = switch (function) {
+            case ELEMENT_COUNT, ELEMENT_AT, HAS_ELEMENT, JOIN_ELEMENTS -> index == 0;
+            default -> function == ScalarFunction.CONCATENATE_ARRAYS;
+        };
+        if (isArray) {
+            return List.of("{}", "{a}", "{\"\"}", "{NULL,a}", "{NULL}", "{\"a,\"}");
+        }
         List<String> defaults = SampleValues.getValues(types.get(index));
         boolean isText = types.get(index).isText();
         return switch (function) {
             case DATE_TRUNC, EXTRACT, DATE_PART, TIMEZONE ->
                 isText ? (index == 0 && function != ScalarFunction.TIMEZONE ? FIELDS : ZONES) : defaults;
+            case PARSE_IN_ZONE, FORMAT_IN_ZONE ->
+                index == 1
+                        ? List.of("UTC", "Europe/Zurich", "America/New_York")
+                        : isText
+                                ? List.of("2024-03-31 02:30", "2024-11-03 01:30", "2024-07-01 12:00+05", "x")
+                                : defaults;
             case LIKE, ILIKE ->
                 List.of(defaults, LIKE_PATTERNS, List.of("", "\\", "#")).get(index);
             case REGEXP_LIKE, REGEXP_ILIKE, REGEXP_REPLACE ->

@@ -41,6 +41,12 @@ final class PostgresComparison implements AutoCloseable {
         try (Statement statement = connection.createStatement()) {
             statement.execute("""
                     SET TimeZone = 'UTC';
+                    CREATE FUNCTION parse_in_zone(text, text) RETURNS timestamptz LANGUAGE sql STRICT SET TimeZone = 'UTC'
+                        AS $$ SELECT set_config('TimeZone', $2, true); SELECT $1::timestamptz $$;
+                    CREATE FUNCTION format_in_zone(timestamptz, text) RETURNS text LANGUAGE sql STRICT SET TimeZone = 'UTC'
+                        AS $$ SELECT set_config('TimeZone', $2, true); SELECT $1::text $$;
+                    CREATE FUNCTION shortest_decimal(float8) RETURNS numeric LANGUAGE sql STRICT
+                        AS $$ SELECT CASE WHEN abs($1) < 'Infinity' THEN $1::text::numeric ELSE 0 END $$;
                     CREATE FUNCTION evaluate(expression text) RETURNS text LANGUAGE plpgsql AS $$
                     DECLARE result text;
                     BEGIN

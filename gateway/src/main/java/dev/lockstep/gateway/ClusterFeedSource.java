@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
@@ -13,6 +14,7 @@ import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.gateway.read.ViewStates;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.WorkerClient;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the feeds' reads on the event loop. */
 record ClusterFeedSource(
         Environment environment,
+        SequencerClient sequencer,
         CatalogCache catalogs,
         ViewStates viewStates,
         CursorValidator cursors,
@@ -52,8 +55,25 @@ record ClusterFeedSource(
     }
 
     @Override
+    public CompletableFuture<List<CompletedTimestamp>> readMergedHistory(
+            ViewSelection selection, long afterTimestamp, long throughTimestamp, int maxBytes) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> workers.readMergedHistory(selection, afterTimestamp, throughTimestamp, maxBytes));
+    }
+
+    @Override
     public CompletableFuture<Void> checkCursor(long cursor) {
         return EventLoopCalls.callOnEventLoop(environment, () -> cursors.checkCursor(cursor));
+    }
+
+    @Override
+    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> cursors.fetchChecksum(timestamp));
+    }
+
+    @Override
+    public long getClusterId() {
+        return sequencer.getHistory().clusterId();
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.lockstep.gateway.read.Publisher;
 import dev.lockstep.gateway.read.ScanRouter;
 import dev.lockstep.gateway.read.SharedLookups;
 import dev.lockstep.gateway.read.SnapshotChooser;
+import dev.lockstep.gateway.read.StrictSnapshots;
 import dev.lockstep.gateway.read.Timeline;
 import dev.lockstep.gateway.read.ViewStates;
 import dev.lockstep.gateway.read.WriteOutcomes;
@@ -65,6 +66,7 @@ public final class Gateway implements Backend {
     private final ViewStates viewStates;
     private final CursorValidator cursors;
     private final ScanRouter scanRouter;
+    private final StrictSnapshots strictSnapshots;
     private final SnapshotChooser snapshots;
     private final IngestService ingest;
     private final WriteOutcomes writeOutcomes;
@@ -84,12 +86,15 @@ public final class Gateway implements Backend {
         viewStates = new ViewStates(catalogs, timeline, workers);
         cursors = new CursorValidator(timeline, viewStates);
         scanRouter = new ScanRouter(workers, timeline);
-        snapshots = new SnapshotChooser(environment, sequencer::getHistory, catalogs, timeline);
-        ingest = new IngestService(environment, sequencer, catalogs);
+        strictSnapshots =
+                new StrictSnapshots(environment, sequencer::getBatchInterval, catalogs::acquireStrictSnapshot);
+        snapshots = new SnapshotChooser(environment, sequencer::getHistory, catalogs, timeline, strictSnapshots);
+        ingest = new IngestService(environment, sequencer, workers, catalogs);
         ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
         writeOutcomes = new WriteOutcomes(environment, workers);
         feeds = new FeedHub(
-                environment, new ClusterFeedSource(environment, catalogs, viewStates, cursors, workers, scanRouter));
+                environment,
+                new ClusterFeedSource(environment, sequencer, catalogs, viewStates, cursors, workers, scanRouter));
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
         workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
@@ -203,7 +208,7 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> snapshots.acquireSnapshot(options));
+        return snapshots.acquireSnapshot(options);
     }
 
     @Override
@@ -267,6 +272,7 @@ public final class Gateway implements Backend {
         feeds.publishTimestamp(completed);
         timeline.publishTimestamp(completed);
         writeOutcomes.publishTimestamp(completed);
+        strictSnapshots.handlePublication(completed.timestamp());
         catalogs.releaseVersions(completed.timestamp());
         statusReporter.recordPublication(completed.timestamp());
     }

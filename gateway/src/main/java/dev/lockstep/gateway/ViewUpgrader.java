@@ -2,6 +2,7 @@ package dev.lockstep.gateway;
 
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.StagingTable;
 import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
@@ -14,18 +15,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the views whose meaning a new release or JDK has changed, once all workers run it. Every gateway tries, and the first
+ * Rebuilds the views whose meaning a new release or JDK has changed, once all workers run it. It also drops abandoned staging tables. Every gateway tries, and the first
  * commit wins.
  */
 final class ViewUpgrader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewUpgrader.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final int CHECKS_PER_CLEANUP = 240;
 
     private final Environment environment;
     private final Backend backend;
     private final CoordinatorClient coordinator;
     private final Executor planner;
     private boolean mayHaveOldBindings = true;
+    private long checkCount;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
     private ViewUpgrader(Environment environment, Backend backend, CoordinatorClient coordinator) {
@@ -47,6 +50,9 @@ final class ViewUpgrader {
         if (catalog.getVersion() == 0 || !attempt.isDone()) {
             return;
         }
+        if (++checkCount % CHECKS_PER_CLEANUP == 0) {
+            dropAbandonedTables(catalog);
+        }
         mayHaveOldBindings = mayHaveOldBindings && ViewRebuilds.hasOldBindings(catalog);
         Set<Integer> viewIds = new TreeSet<>();
         backend.getFailedViews().forEach((viewId, cause) -> {
@@ -67,6 +73,16 @@ final class ViewUpgrader {
                     attempt,
                     _ -> {},
                     failure -> LOGGER.info("Rebuilding viewIds={} will be retried: {}", viewIds, failure.getMessage()));
+        }
+    }
+
+    private void dropAbandonedTables(Catalog catalog) {
+        Catalog next = StagingTable.dropAbandonedTables(catalog, backend.getKnownTimestamp());
+        if (next.getVersion() != catalog.getVersion()) {
+            environment.whenComplete(
+                    backend.changeCatalog(next),
+                    _ -> {},
+                    failure -> LOGGER.info("Dropping staging tables will be retried: {}", failure.getMessage()));
         }
     }
 }

@@ -138,19 +138,36 @@ class HttpTransactionsTest {
     @Test
     void appliesNothingOfAnUploadThatIsCutOffAndDoesNotStallOthers() throws IOException {
         byte[] body = createTransaction(60_000).replace('\'', '"').getBytes(UTF_8);
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.port())) {
-            socket.getOutputStream()
-                    .write("POST %s1 HTTP/1.1\r\nauthorization: %s\r\ncontent-length: %d\r\n\r\n"
-                            .formatted(producerPath, first.headers().get("authorization"), body.length)
-                            .getBytes(UTF_8));
-            socket.getOutputStream().write(body, 0, body.length / 2);
-
+        try (Socket _ = startUpload(body, body.length / 2)) {
             assertThat(first.post("/v1/transactions", createTransaction(1)).status())
                     .isEqualTo(200);
             assertThat(queryTotal()).isEqualTo("[1,'1.00']");
         }
         assertThat(first.post(producerPath + 1, createTransaction(2)).status()).isEqualTo(200);
         assertThat(queryTotal()).isEqualTo("[2,'2.00']");
+    }
+
+    @Test
+    void acknowledgesALineWhileTheNextIsIncomplete() throws IOException {
+        byte[] body = (createTransaction(1) + "\n" + createTransaction(2))
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        try (Socket socket = startUpload(body, body.length - 10)) {
+            socket.setSoTimeout(30_000);
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .isEqualTo("HTTP/1.1 200");
+            assertThat(queryTotal()).isEqualTo("[1,'1.00']");
+        }
+    }
+
+    private Socket startUpload(byte[] body, int sentLength) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.port());
+        socket.getOutputStream()
+                .write("POST %s1 HTTP/1.1\r\nauthorization: %s\r\ncontent-length: %d\r\n\r\n"
+                        .formatted(producerPath, first.headers().get("authorization"), body.length)
+                        .getBytes(UTF_8));
+        socket.getOutputStream().write(body, 0, sentLength);
+        return socket;
     }
 
     @Test

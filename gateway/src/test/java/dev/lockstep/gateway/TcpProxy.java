@@ -66,6 +66,11 @@ final class TcpProxy implements AutoCloseable {
                 Socket client = listener.accept();
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
                 sockets.addAll(List.of(client, server));
+                if (listener.isClosed()) {
+                    // An accept that is concurrent with close can still return a connection.
+                    dropConnections();
+                    return;
+                }
                 Thread.startVirtualThread(() -> forwardBytes(client, server, false));
                 Thread.startVirtualThread(() -> forwardBytes(server, client, true));
             }

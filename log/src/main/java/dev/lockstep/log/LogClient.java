@@ -59,6 +59,11 @@ public final class LogClient {
         return new BlobWrite(getPeers(kind.getLane()), idFactory, kind, data).start();
     }
 
+    /** Stores a blob of a backup under its original id. */
+    public CompletableFuture<BlobId> writeCopy(BlobId blob, byte[] data) {
+        return new BlobWrite(bulkPeers, () -> blob, BlobKind.COPY, data).start();
+    }
+
     /** Reads {@code slice} from the first node that answers with verified bytes; fails after trying each node once. */
     public CompletableFuture<byte[]> read(BlobSlice slice, Lane lane) {
         return new BlobRead(getPeers(lane), slice).start();

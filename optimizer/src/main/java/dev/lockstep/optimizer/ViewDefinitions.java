@@ -3,6 +3,7 @@ package dev.lockstep.optimizer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Relation;
@@ -15,6 +16,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.ViewGroup;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
@@ -59,21 +61,17 @@ final class ViewDefinitions implements StoredRelations {
 
     /** Returns {@code viewIds} and the ids of the tables and materialized views that they read, directly or not. */
     static NavigableSet<Integer> listDependencies(Catalog catalog, Collection<Integer> viewIds) {
-        NavigableSet<Integer> relationIds = new TreeSet<>(viewIds);
-        for (Integer id = relationIds.floor(Integer.MAX_VALUE); id != null; id = relationIds.lower(id)) {
-            if (catalog.getRelation(id) instanceof CatalogView view) {
-                relationIds.addAll(LogicalPlans.getScannedRelationIds(view.plan()));
-            }
-        }
-        return relationIds;
+        return new TreeSet<>(Lists.transform(listInputsFirst(catalog, viewIds), CatalogRelation::id));
+    }
+
+    private static List<CatalogRelation> listInputsFirst(Catalog catalog, Collection<Integer> viewIds) {
+        return Dependencies.listWithInputs(catalog, viewIds, view -> LogicalPlans.getScannedRelationIds(view.plan()));
     }
 
     /** Returns the definitions of {@code group}, which belong to the caller until {@link #returnToCache}. */
     static ViewDefinitions normalizeGroup(Catalog catalog, ViewGroup group, Set<Rule> rules) {
         CacheKey key = new CacheKey(group.id(), Set.copyOf(rules));
-        List<CatalogRelation> dependencies = listDependencies(catalog, group.viewIds()).stream()
-                .map(catalog::getRelation)
-                .toList();
+        List<CatalogRelation> dependencies = listInputsFirst(catalog, listDependencies(catalog, group.viewIds()));
         ViewDefinitions cached = CACHE.remove(key);
         ViewDefinitions views = cached != null
                         && cached.definitions.size() < MAX_NORMALIZED_COUNT

@@ -10,6 +10,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.explain.PlanPrinter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
@@ -48,6 +49,24 @@ class ViewPlanningTest {
         assertThat(((Operator.Join) join.operator()).rightAccess()).isEqualTo(Operator.RightAccess.TABLE);
         assertThat(plan.getInput(join, 0).valueTypes()).containsExactly(DataType.INTEGER);
         assertThat(plan.getInput(join, 0).measureTypes()).hasSize(1);
+    }
+
+    @Test
+    void bypassesOnlyAnExchangeByANarrowKeyThatNoAggregateReuses() {
+        assertThat(findNodes(planViews(BY_REGION), Operator.Bypass.class)).hasSize(1);
+        for (String query : List.of(
+                "SELECT tier, sum(amount) FROM sales JOIN buyers USING (buyer_id) GROUP BY 1",
+                "SELECT s.store_id, region, sum(amount) FROM sales s JOIN stores USING (store_id) GROUP BY 1, 2")) {
+            assertThat(findNodes(planViews(query), Operator.Bypass.class)).isEmpty();
+        }
+    }
+
+    @Test
+    void filtersAProbedTableInItsJoin() {
+        PhysicalPlan plan = planViews("SELECT sum(amount) FROM sales JOIN buyers USING (buyer_id) WHERE tier > 'a'");
+        assertThat(findOperators(plan, Operator.Join.class))
+                .singleElement()
+                .matches(join -> !join.residual().equals(Expressions.TRUE));
     }
 
     @Test

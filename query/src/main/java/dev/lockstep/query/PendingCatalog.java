@@ -12,6 +12,7 @@ import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ final class PendingCatalog {
     private final Backend backend;
     private final Waiter waiter;
 
-    private final List<Function<Catalog, ChangeCatalog>> statements = new ArrayList<>();
+    private final List<Function<Catalog, Statement>> statements = new ArrayList<>();
     private Catalog base;
     private Catalog catalog;
 
@@ -47,10 +48,20 @@ final class PendingCatalog {
     }
 
     /** Applies a statement, given as a function that binds and authorizes it against any catalog. */
-    ChangeCatalog apply(Function<Catalog, ChangeCatalog> statement) {
-        ChangeCatalog change = bind(statement);
+    Statement apply(Function<Catalog, Statement> statement) {
+        Statement change = bind(statement);
         statements.add(statement);
         return change;
+    }
+
+    boolean createsRelation(int relationId) {
+        return relationId >= base.getNextId();
+    }
+
+    void rebindStatements(Catalog newBase) {
+        base = newBase;
+        catalog = newBase;
+        statements.forEach(this::bind);
     }
 
     boolean hasChanges() {
@@ -59,13 +70,18 @@ final class PendingCatalog {
 
     /** Commits DDL without writes, and waits until it is active. */
     void commit() {
-        Catalog committed = commitWithRetries(next -> {
-            waiter.awaitCommit(backend.changeCatalog(next));
-            return next;
-        });
+        Catalog committed = commitCatalog();
         if (statements.size() == 1) {
             ViewRebuilds.checkBuiltView(backend, waiter, base, committed);
         }
+    }
+
+    /** Like {@link #commit}, but keeps a view that could not be built. Returns the new catalog. */
+    Catalog commitCatalog() {
+        return commitWithRetries(next -> {
+            waiter.awaitCommit(backend.changeCatalog(next));
+            return next;
+        });
     }
 
     /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. */
@@ -73,15 +89,13 @@ final class PendingCatalog {
         List<TableDefinition> tables = writes.getWrittenTableIds().stream()
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
-        long timestamp = writes.commitWithCatalog(
-                catalog,
-                prepared -> commitWithRetries(next -> {
-                    tables.forEach(table -> checkWritable(table, next, binder.getUser(base)));
-                    boolean readsExpiringRows = tables.stream()
-                            .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored
-                                    && stored.retention() != null);
-                    return commitCheckedWrites(writes, prepared, next, readsExpiringRows);
-                }));
+        long timestamp = writes.commitWithCatalog(prepared -> commitWithRetries(next -> {
+            tables.forEach(table -> checkWritable(table, next, binder.getUser(base)));
+            boolean readsExpiringRows = tables.stream()
+                    .anyMatch(table ->
+                            base.findRelation(table.id()) instanceof CatalogTable stored && stored.retention() != null);
+            return commitCheckedWrites(writes, prepared, next, readsExpiringRows);
+        }));
         waiter.awaitCommit(backend.awaitCatalogVersion(base.getVersion() + 1));
         return timestamp;
     }
@@ -92,6 +106,7 @@ final class PendingCatalog {
         for (int attempt = 1; ; attempt++) {
             Catalog next = Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
             DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
+            new ColumnChanges(backend, waiter, base, next).checkDroppedColumns();
             waiter.checkCanceled();
             try {
                 T result = committer.apply(next);
@@ -106,8 +121,7 @@ final class PendingCatalog {
                     throw failure;
                 }
             }
-            base = catalog;
-            statements.forEach(this::bind);
+            rebindStatements(catalog);
         }
     }
 
@@ -116,11 +130,13 @@ final class PendingCatalog {
         if (!next.hasTable(table)) {
             throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
-        if (base.findRelation(table.id()) != null) {
+        if (!createsRelation(table.id()) && !StagingTable.isStaging(base.findRelation(table.id()))) {
             base.checkGrant(
                     user,
                     new Grant(
-                            Privilege.WRITE, base.getWritableTable(table.name()).id()));
+                            Privilege.WRITE,
+                            base.getWritableTable(base.getRelation(table.id()).name())
+                                    .id()));
         }
     }
 
@@ -149,12 +165,14 @@ final class PendingCatalog {
         }
     }
 
-    private ChangeCatalog bind(Function<Catalog, ChangeCatalog> statement) {
-        ChangeCatalog change = statement.apply(catalog);
+    private Statement bind(Function<Catalog, Statement> statement) {
+        Statement bound = statement.apply(catalog);
+        ChangeCatalog change =
+                bound instanceof Statement.CreateTableAs create ? create.creation() : (ChangeCatalog) bound;
         if (change.catalog() != null) {
             DEFINITION_LIMITS.checkGrowth(catalog, change.catalog());
             catalog = change.catalog();
         }
-        return change;
+        return bound;
     }
 }

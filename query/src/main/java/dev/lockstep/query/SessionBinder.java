@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
@@ -74,29 +75,35 @@ final class SessionBinder {
         return user;
     }
 
+    String getVariable(String name) {
+        return name.equals(SessionVariables.USER_NAME) ? userName : settings.getValue(name);
+    }
+
     void authorizeWriter(TransactionWriter writer) {
         writer.setUser(userName, loginVersion);
     }
 
     /** Binds a query against the catalog of its timestamp. The newest grants apply to the relations that still exist. */
     Statement bindAtSnapshot(Snapshot snapshot, ParsedStatement parsed, List<Literal> values) {
-        BoundStatement bound = Binder.bind(snapshot.catalog(), parsed, values, settings.getTimeZone());
+        BoundStatement bound =
+                Binder.bind(snapshot.catalog(), parsed, values, settings.getTimeZone(), 0, this::getVariable);
         recordBinding(bound, snapshot.catalog());
         lastAccessCheck.run();
         return bound.statement();
     }
 
     StatementDescription describe(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
-        return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
+        return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types, this::getVariable));
     }
 
     Statement bind(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
-        return resolve(pendingCatalog, catalog -> bindAgainst(catalog, parsed, values, settings.getTimeZone()));
+        return resolve(pendingCatalog, catalog -> bindAgainst(catalog, parsed, values, settings.getTimeZone(), 0));
     }
 
-    Statement bindAgainst(Catalog catalog, ParsedStatement parsed, List<Literal> values, SqlTimeZone zone) {
+    Statement bindAgainst(
+            Catalog catalog, ParsedStatement parsed, List<Literal> values, SqlTimeZone zone, long nowTimestamp) {
         CatalogUser user = getUser(catalog);
-        BoundStatement bound = Binder.bind(catalog, parsed, values, zone);
+        BoundStatement bound = Binder.bind(catalog, parsed, values, zone, nowTimestamp, this::getVariable);
         bound.checkAccess(catalog, user);
         recordBinding(bound, catalog);
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
@@ -105,7 +112,8 @@ final class SessionBinder {
             }
             return new Statement.ChangeCatalog(
                     change.commandTag(),
-                    backend.getSecretCipher().encryptPasswords(change.catalog()),
+                    backend.getSecretCipher()
+                            .encryptPasswords(ViewRebuilds.rebuildSuspendedViews(backend, catalog, change.catalog())),
                     change.notices());
         }
         return bound.statement();

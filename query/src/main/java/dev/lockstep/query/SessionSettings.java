@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -33,6 +35,8 @@ public final class SessionSettings {
     /** A setting accepts the values that match {@code pattern}; unless {@code isMutable}, they all mean the default. */
     private record Setting(String defaultValue, Pattern pattern, boolean isMutable) {}
 
+    record State(Map<String, String> values, Map<String, String> valuesAfterCommit) {}
+
     private static final ImmutableMap<String, Setting> SETTINGS = ImmutableMap.<String, Setting>builder()
             .put(MAX_STALENESS, defineMutable(OFF, OFF + "|" + DURATION))
             .put(MIN_TIMESTAMP, defineMutable(OFF, OFF + "|\\d{1,18}"))
@@ -40,9 +44,9 @@ public final class SessionSettings {
             .put("application_name", defineMutable("", ".{0,255}"))
             .put("client_min_messages", defineMutable("notice", "debug[1-5]?|log|notice|warning|error"))
             .put("extra_float_digits", defineMutable("1", "[1-3]"))
-            .put("search_path", defineMutable("public", ".*public.*"))
+            .put("search_path", defineMutable("public", ".*public.*|pg_catalog"))
             .put("lock_timeout", defineMutable("0", DURATION))
-            .put("client_encoding", defineFixed("UTF8", "utf-?8|unicode|sql_ascii"))
+            .put("client_encoding", defineFixed("UTF8", "'?utf[-_]?8'?|unicode|sql_ascii"))
             .put("datestyle", defineFixed("ISO, MDY", "iso(, *mdy)?"))
             .put("intervalstyle", defineFixed("postgres", "postgres"))
             .put(TIME_ZONE, defineMutable(SqlTimeZone.UTC.name(), ".*"))
@@ -55,6 +59,7 @@ public final class SessionSettings {
             .put("server_version", defineConstant("15.0"))
             .put("server_version_num", defineConstant("150000"))
             .put("server_encoding", defineConstant("UTF8"))
+            .put("default_table_access_method", defineConstant("heap"))
             .put("lc_collate", defineConstant("C"))
             .put("integer_datetimes", defineConstant("on"))
             .put("max_identifier_length", defineConstant("63"))
@@ -107,6 +112,18 @@ public final class SessionSettings {
         if (!isLocal) {
             storeValue(valuesAfterCommit, name, value);
         }
+    }
+
+    State saveState() {
+        return new State(Map.copyOf(values), Map.copyOf(requireNonNullElse(valuesAfterCommit, values)));
+    }
+
+    /** Returns to an earlier state of the current transaction. */
+    void restoreState(State state) {
+        valuesAfterRollback = requireNonNullElse(valuesAfterRollback, values);
+        values = new HashMap<>(state.values);
+        valuesAfterCommit = new HashMap<>(state.valuesAfterCommit);
+        changeCount++;
     }
 
     void endTransaction(boolean isCommitted) {

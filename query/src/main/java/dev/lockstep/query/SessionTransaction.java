@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.write.WriteFailure;
@@ -11,7 +13,6 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
-import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -52,6 +53,16 @@ final class SessionTransaction {
         }
     }
 
+    boolean hasChanges() {
+        return pendingCatalog != null || !writes.getWrittenTableIds().isEmpty();
+    }
+
+    /** Discards the DDL, and keeps the snapshot and {@code now()}. The caller has cleared the writes. */
+    void discardChanges() {
+        pendingCatalog = null;
+        firstWriteCatalog = null;
+    }
+
     PendingWrites openWrites() {
         checkWritable();
         return writes;
@@ -63,13 +74,15 @@ final class SessionTransaction {
         return pendingCatalog == null ? null : pendingCatalog.getCatalog();
     }
 
-    ChangeCatalog applyCatalogChange(Function<Catalog, ChangeCatalog> statement) {
+    /** Applies the DDL of a statement, and returns the statement as it was bound. */
+    Statement applyCatalogChange(Function<Catalog, Statement> statement) {
         checkWritable();
         if (pendingCatalog == null) {
             pendingCatalog = new PendingCatalog(backend, waiter);
-            writes.holdChunks();
         }
-        ChangeCatalog change = pendingCatalog.apply(statement);
+        Catalog previous = pendingCatalog.getCatalog();
+        Statement change = pendingCatalog.apply(statement);
+        writes.setCatalog(pendingCatalog.getCatalog());
         for (int tableId : writes.getWrittenTableIds()) {
             if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
                 throw new LockstepException(
@@ -77,7 +90,20 @@ final class SessionTransaction {
                         "dropping a table that this transaction has written is not supported; commit first");
             }
         }
+        new ColumnChanges(backend, waiter, previous, pendingCatalog.getCatalog()).checkRequiredColumns(writes);
         return change;
+    }
+
+    /** Returns whether the transaction has written a table that it creates. */
+    boolean hasWrittenNewTable() {
+        return pendingCatalog != null && writes.getWrittenTableIds().stream().anyMatch(pendingCatalog::createsRelation);
+    }
+
+    /** Binds the transaction's DDL again, against the newest catalog. */
+    void rebindCatalogChanges() {
+        PendingCatalog pending = requireNonNull(pendingCatalog);
+        pending.rebindStatements(waiter.await(backend.fetchCatalog()));
+        writes.setCatalog(pending.getCatalog());
     }
 
     /** Returns the snapshot that all reads of the transaction share; the first call's options choose it. */
@@ -114,7 +140,7 @@ final class SessionTransaction {
 
     /** Refuses a query whose PostgreSQL answer would depend on this transaction's uncommitted changes. */
     void checkReadable(LogicalPlan plan, Catalog committedCatalog) {
-        if (pendingCatalog != null || !writes.getWrittenTableIds().isEmpty()) {
+        if (hasChanges()) {
             checkReadable(plan, committedCatalog, new HashSet<>());
         }
     }
@@ -160,7 +186,10 @@ final class SessionTransaction {
 
     private void checkReadable(LogicalPlan plan, Catalog committedCatalog, Set<Integer> visitedIds) {
         for (int relationId : LogicalPlans.getScannedRelationIds(plan)) {
-            boolean isNew = pendingCatalog != null && committedCatalog.findRelation(relationId) == null;
+            boolean isNew = pendingCatalog != null
+                    && !hasSameContent(
+                            committedCatalog.findRelation(relationId),
+                            pendingCatalog.getCatalog().getRelation(relationId));
             if (isNew || writes.getWrittenTableIds().contains(relationId)) {
                 Catalog catalog = pendingCatalog != null ? pendingCatalog.getCatalog() : committedCatalog;
                 throw LockstepException.format(
@@ -172,6 +201,14 @@ final class SessionTransaction {
                 checkReadable(view.plan(), committedCatalog, visitedIds);
             }
         }
+    }
+
+    private static boolean hasSameContent(@Nullable CatalogRelation committed, CatalogRelation pending) {
+        return committed instanceof CatalogView view
+                ? pending instanceof CatalogView replacement && view.revision() == replacement.revision()
+                : committed != null
+                        && !StagingTable.isStaging(committed)
+                        && committed.columns().size() >= pending.columns().size();
     }
 
     private void checkWritable() {

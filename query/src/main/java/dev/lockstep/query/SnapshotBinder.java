@@ -1,7 +1,5 @@
 package dev.lockstep.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
@@ -110,11 +108,13 @@ record SnapshotBinder(
         }
     }
 
-    /** Returns the query of a SELECT, DECLARE or COPY TO. */
+    /** Returns the query of a SELECT, DECLARE, COPY TO, INSERT or CREATE TABLE AS. */
     static @Nullable Select findQuery(Statement statement) {
         return switch (statement) {
             case Select select -> select;
             case Statement.DeclareCursor declare -> findQuery(declare.source());
+            case Statement.InsertQuery insert -> insert.query();
+            case Statement.CreateTableAs create -> create.insert().query();
             case Statement.CopyTo copy -> findQuery(copy.source());
             default -> null;
         };
@@ -122,13 +122,14 @@ record SnapshotBinder(
 
     /** Returns the newest creation version of the materialized views that a query reads, or 0. */
     private static long getNewestViewVersion(Statement statement, Catalog catalog) {
-        return LogicalPlans.getScannedRelationIds(
-                        requireNonNull(findQuery(statement)).plan())
-                .stream()
-                .filter(id -> catalog.findRelation(id) instanceof CatalogView)
-                .mapToLong(catalog::getCreationVersion)
-                .max()
-                .orElse(0);
+        Select query = findQuery(statement);
+        return query == null
+                ? 0
+                : LogicalPlans.getScannedRelationIds(query.plan()).stream()
+                        .filter(id -> catalog.findRelation(id) instanceof CatalogView)
+                        .mapToLong(catalog::getCreationVersion)
+                        .max()
+                        .orElse(0);
     }
 
     private static LockstepException createUnavailableError(ErrorCode code, Snapshot snapshot) {

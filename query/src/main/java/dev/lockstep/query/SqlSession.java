@@ -19,13 +19,16 @@ import dev.lockstep.query.write.CopyWriter;
 import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteTranslator;
+import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
+import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +50,10 @@ public final class SqlSession {
     private final String userName;
     private final Waiter waiter;
     private final SessionSettings settings = new SessionSettings();
+    private final Savepoints savepoints = new Savepoints();
     private final SessionBinder binder;
     private final PendingWrites writes;
+    private final List<StagingTable> stagingTables = new ArrayList<>(0);
     private final QueryMemory.Reservation pendingDdlMemory;
     private @Nullable SessionTransaction transaction;
     private TransactionStatus status = TransactionStatus.IDLE;
@@ -260,9 +265,11 @@ public final class SqlSession {
     }
 
     private void checkUserExists() {
-        if (backend.getCachedCatalog().findUser(userName) == null
-                && waiter.await(backend.fetchCatalog()).findUser(userName) == null) {
-            throw LockstepException.format(ErrorCode.PERMISSION_DENIED, "user \"%s\" does not exist", userName);
+        try {
+            binder.getUser(backend.getCachedCatalog());
+        } catch (LockstepException _) {
+            // The cached catalog may be older than the user.
+            binder.getUser(waiter.await(backend.fetchCatalog()));
         }
     }
 
@@ -283,7 +290,9 @@ public final class SqlSession {
     }
 
     private StatementResult dispatch(ParsedStatement parsed, List<Literal> values) {
-        if (status == TransactionStatus.FAILED) {
+        if (parsed.syntax() instanceof StatementSyntax.SessionCommand(Statement.RollbackToSavepoint(String name))) {
+            return rollBackToSavepoint(name);
+        } else if (status == TransactionStatus.FAILED) {
             return endFailedBlock(parsed);
         }
         SessionTransaction current = openTransaction();
@@ -304,26 +313,25 @@ public final class SqlSession {
         return switch (statement) {
             case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
             case Statement.Insert insert -> new Write(createTranslator().addInsert(insert));
+            case Statement.InsertQuery insert -> insertQueryRows(insert, "INSERT 0");
             case Statement.Update update -> new Write(createTranslator().addUpdate(update));
             case Statement.Delete delete -> new Write(createTranslator().addDelete(delete));
             case Statement.Truncate truncate -> new Command(createTranslator().addTruncate(truncate));
             case Statement.CopyFrom copy ->
                 new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current.getNowTimestamp()));
-            case Statement.ChangeCatalog _ -> {
-                pendingDdlMemory.addBytes(
-                        DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
-                // The commit may bind the statement again, after the session has changed its zone.
-                var zone = settings.getTimeZone();
-                Statement.ChangeCatalog change = current.applyCatalogChange(
-                        catalog -> (Statement.ChangeCatalog) binder.bindAgainst(catalog, parsed, values, zone));
-                yield new Command(change.commandTag(), change.notices());
-            }
+            case Statement.ChangeCatalog _, Statement.CreateTableAs _ -> applyDefinition(parsed, values);
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
             case Statement.ExplainView explain -> new Explainer(backend, waiter).explainView(explain);
             case Statement.Begin begin -> beginBlock(begin);
             case Statement.SetTransactionModes set -> applyModes(set.modes(), "SET");
             case Statement.Commit _ -> commit();
             case Statement.Rollback _ -> rollBack();
+            case Statement.CreateSavepoint create -> createSavepoint(create.name());
+            case Statement.ReleaseSavepoint release -> {
+                savepoints.releaseSavepoint(release.name());
+                yield new Command("RELEASE");
+            }
+            case Statement.Unlisten _ -> new Command("UNLISTEN");
             case Statement.SetVariable set -> {
                 settings.setValue(set.name(), set.value(), set.isLocal());
                 yield new Command(set.value() == null ? "RESET" : "SET");
@@ -331,6 +339,46 @@ public final class SqlSession {
             case Statement.ShowVariable show -> TextRows.create("SHOW", show.name(), List.of(getVariable(show.name())));
             default -> new StatementResult.Protocol(statement);
         };
+    }
+
+    private StatementResult applyDefinition(ParsedStatement parsed, List<Literal> values) {
+        pendingDdlMemory.addBytes(
+                DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
+        // The commit may bind the statement again, after the session has changed its zone.
+        var zone = settings.getTimeZone();
+        long nowTimestamp = openTransaction().getNowTimestamp();
+        AtomicReference<StagingTable> staging = new AtomicReference<>();
+        Statement applied = openTransaction().applyCatalogChange(catalog -> {
+            Statement bound = binder.bindAgainst(catalog, parsed, values, zone, nowTimestamp);
+            StagingTable filled = staging.get();
+            return filled == null ? bound : filled.substituteTable(catalog, bound);
+        });
+        if (applied instanceof Statement.ChangeCatalog change) {
+            return new Command(change.commandTag(), change.notices());
+        }
+        Statement.InsertQuery insert = ((Statement.CreateTableAs) applied).insert();
+        if (openTransaction().hasWrittenNewTable()) {
+            // A staging table would take that table's id.
+            return insertQueryRows(insert, "SELECT");
+        }
+        try (RowCursor rows = openRows(insert)) {
+            StagingTable table = new StagingTable(backend, waiter, insert.table());
+            stagingTables.add(table);
+            long rowCount = table.copyRows(rows);
+            staging.set(table);
+            openTransaction().rebindCatalogChanges();
+            return new Command("SELECT " + rowCount);
+        }
+    }
+
+    private RowCursor openRows(Statement.InsertQuery insert) {
+        return runSelect(insert.query(), settings.getReadOptions(seenTimestamp)).cursor();
+    }
+
+    private Write insertQueryRows(Statement.InsertQuery insert, String command) {
+        try (RowCursor rows = openRows(insert)) {
+            return new Write(createTranslator().addRows(insert, rows, command));
+        }
     }
 
     private Command endFailedBlock(ParsedStatement parsed) {
@@ -393,7 +441,7 @@ public final class SqlSession {
         return switch (name) {
             case "last_commit_timestamp" -> Long.toString(lastCommitTimestamp);
             case "last_read_timestamp" -> Long.toString(lastReadTimestamp);
-            default -> settings.getValue(name);
+            default -> binder.getVariable(name);
         };
     }
 
@@ -419,7 +467,31 @@ public final class SqlSession {
         return new Command(tag);
     }
 
+    private Command createSavepoint(String name) {
+        if (status == TransactionStatus.IDLE) {
+            throw new LockstepException(ErrorCode.NO_ACTIVE_TRANSACTION, "SAVEPOINT needs a transaction block");
+        }
+        savepoints.addSavepoint(new Savepoints.Savepoint(
+                name, openTransaction().hasChanges() ? null : transaction, settings.saveState()));
+        return new Command("SAVEPOINT");
+    }
+
+    private Command rollBackToSavepoint(String name) {
+        Savepoints.Savepoint savepoint = savepoints.releaseSavepoint(name);
+        savepoints.addSavepoint(savepoint);
+        if (savepoint.transaction() == null) {
+            throw SqlErrors.createUnsupported("a rollback to a savepoint that follows a write or DDL");
+        }
+        endTransaction(false);
+        transaction = savepoint.transaction();
+        transaction.discardChanges();
+        settings.restoreState(savepoint.settings());
+        status = TransactionStatus.IN_BLOCK;
+        return new Command("ROLLBACK");
+    }
+
     private Command commit() {
+        savepoints.clear();
         try {
             openTransaction().commit(binder).ifPresent(timestamp -> lastCommitTimestamp = timestamp);
         } finally {
@@ -432,6 +504,7 @@ public final class SqlSession {
     }
 
     private Command rollBack() {
+        savepoints.clear();
         status = TransactionStatus.IDLE;
         endTransaction(false);
         return new Command("ROLLBACK");
@@ -442,5 +515,7 @@ public final class SqlSession {
         writes.clear();
         pendingDdlMemory.close();
         settings.endTransaction(isCommitted);
+        stagingTables.forEach(StagingTable::dropUnlessCommitted);
+        stagingTables.clear();
     }
 }

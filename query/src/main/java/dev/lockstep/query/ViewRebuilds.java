@@ -14,10 +14,12 @@ import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The catalog changes that rebuild materialized views. A view with a new creation version is backfilled again. */
@@ -64,29 +66,64 @@ public final class ViewRebuilds {
         return change;
     }
 
-    /** Throws if the one statement that led from {@code base} to the active {@code next} has built a view that failed. A new one is dropped. */
+    /** Returns {@code next} with each suspended view that it replaces created anew, since there are no rows to continue from. */
+    static Catalog rebuildSuspendedViews(Backend backend, Catalog base, Catalog next) {
+        List<Integer> viewIds = next.listReplacedViewIds(base).stream()
+                .filter(backend.getFailedViews()::containsKey)
+                .toList();
+        Catalog.Builder rebuilt = next.buildNextVersion();
+        viewIds.forEach(rebuilt::resetCreationVersion);
+        return viewIds.isEmpty() ? next : rebuilt.build();
+    }
+
+    /**
+     * Throws if the one statement that led from {@code base} to the active {@code next} has built a view that failed. A new one is
+     * dropped, and a replaced one gets its old query back.
+     */
     static void checkBuiltView(Backend backend, Waiter waiter, Catalog base, Catalog next) {
         for (CatalogView view : next.listChangedViews(base)) {
             FailureCause failure = backend.getFailedViews().get(view.id());
             if (failure != null
                     && !failure.isOutdated()
-                    && next.getCreationVersion(view.id()) == next.getVersion()
                     && failure.catalogVersion() >= next.getVersion()
-                    && (base.findRelation(view.id()) != null || dropView(backend, waiter, view))) {
+                    && tryUndoBuild(backend, waiter, base, next, view)) {
                 throw LockstepException.format(
                         ErrorCode.LIMIT_EXCEEDED, "view \"%s\" cannot be built: %s", view.name(), failure.message());
             }
         }
     }
 
-    /** Returns false if the view remains, as when another session has built on it; its creation then stands. */
-    private static boolean dropView(Backend backend, Waiter waiter, CatalogView view) {
+    /** Returns whether the statement has built {@code view} and now has no effect. */
+    private static boolean tryUndoBuild(Backend backend, Waiter waiter, Catalog base, Catalog next, CatalogView view) {
+        if (!(base.findRelation(view.id()) instanceof CatalogView old)) {
+            return tryCommit(
+                    backend,
+                    waiter,
+                    catalog -> catalog.findRelation(view.id()) instanceof CatalogView current
+                            ? bindChange(catalog, "DROP MATERIALIZED VIEW " + quoteName(current.name()))
+                            : new ChangeCatalog("DROP", null, List.of()));
+        }
+        return old.revision() == view.revision()
+                ? next.getCreationVersion(view.id()) == next.getVersion()
+                : tryCommit(backend, waiter, catalog -> restoreQueries(backend, base, next, catalog));
+    }
+
+    private static ChangeCatalog restoreQueries(Backend backend, Catalog base, Catalog next, Catalog current) {
+        if (current.getVersion() != next.getVersion()) {
+            throw new CatalogCommit(current).createConflictError();
+        }
+        Catalog.Builder restored = current.buildNextVersion();
+        next.listChangedViews(base)
+                .forEach(view -> restored.putRelation(((CatalogView) base.getRelation(view.id())).toRevisionOf(view)));
+        return new ChangeCatalog("CREATE", rebuildSuspendedViews(backend, current, restored.build()), List.of());
+    }
+
+    /** Returns false if {@code statement} fails, as when another session has built on the view; the view then stands. */
+    private static boolean tryCommit(Backend backend, Waiter waiter, Function<Catalog, Statement> statement) {
         try {
-            PendingCatalog drop = new PendingCatalog(backend, waiter);
-            drop.apply(catalog -> catalog.findRelation(view.id()) == null
-                    ? new ChangeCatalog("DROP", null, List.of())
-                    : bindChange(catalog, "DROP MATERIALIZED VIEW " + quoteName(view.name())));
-            drop.commit();
+            PendingCatalog undo = new PendingCatalog(backend, waiter);
+            undo.apply(statement);
+            undo.commitCatalog();
             return true;
         } catch (LockstepException failure) {
             if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
@@ -96,8 +133,11 @@ public final class ViewRebuilds {
         }
     }
 
-    /** A query that this release refuses keeps its plan. */
+    /** A query that this release refuses keeps its plan, and so does one whose inputs have other names or columns by now. */
     private static CatalogView bindAgain(Catalog catalog, CatalogView view) {
+        if (view.inputSchemaHash() != 0 && view.inputSchemaHash() != view.hashInputSchemas(catalog)) {
+            return view;
+        }
         String columns =
                 view.columns().stream().map(column -> quoteName(column.name())).collect(Collectors.joining(", "));
         try {

@@ -34,6 +34,7 @@ public final class Waiter {
     private volatile boolean isClosed;
     private long lastCheckNanos;
     private long sliceNanos;
+    private long computedNanos;
     private int statementCount;
     private volatile boolean isCanceled;
     private volatile @Nullable CompletableFuture<?> awaited;
@@ -46,6 +47,11 @@ public final class Waiter {
         this.userName = userName;
         this.accessCheck = accessCheck;
         beginStatement(0);
+    }
+
+    /** Returns the total time of the finished time slices of all statements. */
+    public long getComputedNanos() {
+        return computedNanos;
     }
 
     /** Opens an empty reservation of the user's heap memory, which the caller closes. */
@@ -180,6 +186,7 @@ public final class Waiter {
     @SuppressWarnings("ThreadPriorityCheck")
     private void finishSlice() {
         long sleepNanos = resources.cpu().chargeSlice(userName, sliceNanos, lastCheckNanos);
+        computedNanos += sliceNanos;
         sliceNanos = 0;
         accessCheck.run();
         HeapReserve.checkHeap();

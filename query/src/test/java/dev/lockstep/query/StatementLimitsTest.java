@@ -168,6 +168,16 @@ class StatementLimitsTest {
     }
 
     @Test
+    void stopsAComputationWhoseUserIsDroppedAndCreatedAgain() {
+        String creation = "CREATE USER analyst PASSWORD 'a long password'; GRANT READ ON notes TO analyst";
+        runScript(session, creation);
+        assertStops(
+                new SqlSession(backend, "analyst", resources),
+                () -> runScript(session, "DROP USER analyst; " + creation),
+                ErrorCode.PERMISSION_DENIED);
+    }
+
+    @Test
     void keepsACancellationThatArrivesBetweenParsingAndExecution() {
         ParsedScript script = session.parseScript("SELECT 1");
         session.cancel();

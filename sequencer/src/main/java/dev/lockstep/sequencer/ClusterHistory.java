@@ -120,6 +120,14 @@ public record ClusterHistory(
                 true);
     }
 
+    /** Returns the history without the epochs that had no timestamp up to latestTimestamp. A new epoch must follow. */
+    public ClusterHistory truncateAfter(long latestTimestamp) {
+        List<Epoch> retained = epochs.stream()
+                .filter(epoch -> epoch.previousTimestamp < latestTimestamp)
+                .toList();
+        return new ClusterHistory(version, clusterId, firstTimestamp, truncatedTimestamp, retained, false);
+    }
+
     /** Returns the history after the commit of timestamp in a log that begins at logStartTimestamp. */
     public ClusterHistory withTimestamp(long timestamp, long logStartTimestamp) {
         if (!isCatchingUp) {

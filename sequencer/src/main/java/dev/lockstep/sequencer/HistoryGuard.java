@@ -18,6 +18,7 @@ import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -63,6 +64,7 @@ final class HistoryGuard {
     private final SequencedSet<Address> verifiedNodes = new LinkedHashSet<>();
     private State state = State.COLLECTING;
     private long discardAfterTimestamp;
+    private boolean isRestoreExpected;
     private boolean hasLoggedWait;
 
     /** Runs openListener whenever {@link #tryOpen} may succeed. */
@@ -77,6 +79,19 @@ final class HistoryGuard {
 
     void setDiscardAfterTimestamp(long timestamp) {
         discardAfterTimestamp = timestamp;
+    }
+
+    void expectRestore() {
+        isRestoreExpected = true;
+    }
+
+    /** Returns whether the log is empty and must stay so until a restore. Only a partial restore leaves it an uptime. */
+    boolean isAwaitingRestore() {
+        return log.getLatestTimestamp() == 0 && (isRestoreExpected || log.getUptimeMillis() > 0);
+    }
+
+    List<Address> listLogNodes() {
+        return List.copyOf(blobUptimesByLogNode.keySet());
     }
 
     void recordProbe(Address node, LeaderProbe probe) {
@@ -94,7 +109,7 @@ final class HistoryGuard {
 
     /** Returns whether this member, which Raft has elected, may lead. If not, it begins an epoch when that is due. */
     boolean tryOpen(RaftReplica replica) {
-        if (state == State.COLLECTING && hasEnoughReports()) {
+        if (state == State.COLLECTING && !isAwaitingRestore() && hasEnoughReports()) {
             state = State.COMMITTING;
             // The reports are fixed from here on, and a confirmed leader has everything committed before them.
             environment.whenComplete(

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstSequence the sequence number of the first transaction, skipped or not
  * @param transactionCount the number of transactions, including the skipped ones
  * @param skipCount how many leading transactions were applied earlier and must be ignored
- * @param chunks the change segments: one, or several for a single large transaction
+ * @param chunks the change segments: the chunks of a single transaction, or else segments of whole transactions, of which there is only one
+ *     unless {@code skipCount} is 0
  * @param streamId identifies the sender's ordered stream, or is 0; the admitted entry does not keep it
  * @param isChained whether the entry may only follow an entry of its own stream, whose outcome the sender does not know
  */

@@ -6,6 +6,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import java.time.Duration;
@@ -114,6 +115,13 @@ final class LeaderChannel {
         }
         schedulePoll();
         return call.result;
+    }
+
+    /** Sends message once to the last known leader, if there is one. */
+    <M> void sendMessage(MessageType<M> type, M message) {
+        if (leader != null) {
+            messenger.send(leader, type, message);
+        }
     }
 
     private void schedulePoll() {

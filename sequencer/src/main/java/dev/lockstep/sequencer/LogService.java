@@ -36,6 +36,7 @@ public final class LogService {
         this.node = new LogNode(messenger, client.getLogClient());
         client.setAttributes(this::getAttributes);
         client.setBlobUptimeSource(node::findNewestBlobUptimeMillis);
+        messenger.register(StateTransfer.DESCRIBE_NODE, (_, _) -> completedFuture(descriptor));
         fetchFence();
     }
 

@@ -6,6 +6,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
+import dev.lockstep.sequencer.protocol.BatchEnd;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +48,15 @@ public final class SequencerClient {
     private final StrictReads strictReads;
     private final LogClient logClient;
     private final List<Consumer<TimestampRecord>> recordListeners = new ArrayList<>();
+    private final List<Consumer<TimestampRecord>> proposalListeners = new ArrayList<>();
     private final long incarnation;
     private Supplier<Map<String, String>> attributes = Map::of;
     private @Nullable Address recordSource;
     private Duration heartbeatInterval = Duration.ZERO;
     private Progress progress = Progress.INITIAL;
     private Duration batchInterval = Duration.ZERO;
+    private Duration timestampInterval = Duration.ZERO;
+    private LongConsumer batchRequestHandler = _ -> {};
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
     private volatile long seenTimestamp;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
@@ -72,6 +77,11 @@ public final class SequencerClient {
         this.logClient = new LogClient(messenger);
         this.incarnation = environment.getRandom().nextLong();
         messenger.register(SequencerProtocol.RECORD, this::handleRecord);
+        messenger.register(
+                SequencerProtocol.PROPOSAL,
+                (_, proposal) -> proposalListeners.forEach(listener -> listener.accept(proposal)));
+        messenger.register(
+                SequencerProtocol.BATCH_REQUEST, (_, request) -> batchRequestHandler.accept(request.requestId()));
     }
 
     /** Returns the node's log client, whose membership view the heartbeats keep current. */
@@ -113,7 +123,22 @@ public final class SequencerClient {
         return session.submit(entries, catalogVersion);
     }
 
-    /** Returns for how long input may be collected for one submission: a fraction of the timestamps' recent spacing. */
+    /** Sets the receiver of the id of each {@link SequencerProtocol.BatchRequest}. */
+    public void setBatchRequestHandler(LongConsumer handler) {
+        batchRequestHandler = handler;
+    }
+
+    /** Reports a batch after its submissions. Unless it was empty, the leader requests the next one. */
+    public void reportBatchEnd(BatchEnd end) {
+        channel.sendMessage(SequencerProtocol.BATCH_END, end);
+    }
+
+    /** Returns the leader's {@link SequencerConfiguration#timestampInterval}; zero until it answers. */
+    public Duration getTimestampInterval() {
+        return timestampInterval;
+    }
+
+    /** Returns for how long strict reads may be collected: a fraction of the timestamps' recent spacing. */
     public Duration getBatchInterval() {
         return batchInterval;
     }
@@ -221,6 +246,12 @@ public final class SequencerClient {
         };
     }
 
+    /** Passes each {@link SequencerProtocol#PROPOSAL} to {@code listener}, while the node follows the records. */
+    public Cancellable followProposals(Consumer<TimestampRecord> listener) {
+        proposalListeners.add(listener);
+        return () -> proposalListeners.remove(listener);
+    }
+
     /**
      * Returns up to {@code maxCount} committed records that follow {@code afterTimestamp} (0 for the start), possibly
      * none. Fails with {@code TIMESTAMP_COMPACTED} if the next record is no longer retained.
@@ -232,12 +263,11 @@ public final class SequencerClient {
 
     /** Reports that the workers have completed {@code timestamp}. Only the reports of following nodes pace the leader. */
     public void reportProgress(long timestamp) {
-        reportProgress(timestamp, timestamp);
+        reportProgress(new Progress(timestamp, timestamp, StepTiming.ZERO));
     }
 
-    /** Also reports that the workers are ready for the successor of {@code readyTimestamp}, which may be in progress. */
-    public void reportProgress(long completedTimestamp, long readyTimestamp) {
-        progress = progress.merge(new Progress(completedTimestamp, readyTimestamp));
+    public void reportProgress(Progress reported) {
+        progress = progress.merge(reported);
         if (recordSource != null && !recordListeners.isEmpty()) {
             messenger.send(recordSource, SequencerProtocol.PROGRESS, progress);
         }
@@ -342,6 +372,7 @@ public final class SequencerClient {
         channel.setMembers(response.members());
         heartbeatInterval = Duration.ofMillis(response.intervalMillis());
         batchInterval = Duration.ofMillis(response.batchMillis());
+        timestampInterval = Duration.ofMillis(response.timestampIntervalMillis());
         applyLogEnd(response.logEnd());
         if (response.logView() != null) {
             logClient.updateView(response.logView());

@@ -69,7 +69,10 @@ public final class SequencerNode {
         registerMetrics(environment.getMetrics());
         environment.whenComplete(
                 RaftReplica.start(messenger, configuration, state, this::getLeadership),
-                started -> replica = started,
+                started -> {
+                    replica = started;
+                    new StateTransfer(state, guard, started).registerHandlers(messenger, configuration.logCopyCount());
+                },
                 environment::halt);
     }
 
@@ -81,6 +84,11 @@ public final class SequencerNode {
     /** Lets sequencers whose log ends at {@code timestamp} start although other nodes have seen later timestamps. */
     public void setDiscardAfterTimestamp(long timestamp) {
         guard.setDiscardAfterTimestamp(timestamp);
+    }
+
+    /** Keeps an empty log empty until a backup has been restored into it. */
+    public void expectRestore() {
+        guard.expectRestore();
     }
 
     public boolean isLeader() {
@@ -135,6 +143,20 @@ public final class SequencerNode {
         Leadership leader = getLeadership();
         if (leader != null) {
             leader.getIssuer().appendControl(control);
+        }
+    }
+
+    /** Returns for how long the workers have computed timestamps in this term, or 0 if this node does not lead. */
+    public long getWorkerBusyMillis() {
+        Leadership leader = getLeadership();
+        return leader == null ? 0 : leader.getWorkerBusyMillis();
+    }
+
+    /** Notes that a replica group is down, so that input is accepted at its recent rate until the workers are back. */
+    public void recordWorkerOutage() {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.getIssuer().recordWorkerOutage();
         }
     }
 
@@ -199,6 +221,12 @@ public final class SequencerNode {
                 SequencerProtocol.PAUSE_INPUT,
                 (leader, pause) ->
                         leader.getIssuer().pauseInput(pause.pauseId()).thenApply(_ -> new Empty()));
+        messenger.register(SequencerProtocol.BATCH_END, (source, end) -> {
+            Leadership leader = getLeadership();
+            if (leader != null) {
+                leader.getIssuer().handleBatchEnd(source, end);
+            }
+        });
         messenger.register(SequencerProtocol.RESUME_INPUT, (_, pause) -> {
             Leadership leader = getLeadership();
             if (leader != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.EntryOutcome.Mismatch;
 import dev.lockstep.transport.Cancellable;
@@ -170,6 +171,32 @@ class SequencingTest {
 
         client.reportProgress(cluster.records.getLast().timestamp());
         cluster.waitUntil(client::isAcceptingSubmissions);
+    }
+
+    @Test
+    void limitsInputDuringAnOutageToItsRecentRate() {
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        for (int count = 0; count < 300; count++) {
+            client.submit(List.of(entry), 0);
+            cluster.simulation.runFor(Duration.ofMillis(50));
+        }
+        cluster.isReportingProgress = false;
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        cluster.getLeader().recordWorkerOutage();
+        int recordCount = cluster.records.size();
+
+        InputEntry large = new InputEntry(
+                null, 0, 1, 0, List.of(new BlobSlice(entry.chunks().getFirst().blob(), 0, 1 << 20)));
+        for (int count = 0; count < 40; count++) {
+            client.submit(List.of(large), 0);
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(cluster.records.stream()
+                        .skip(recordCount)
+                        .mapToInt(record -> record.entries().size())
+                        .sum())
+                .isBetween(8, 12);
     }
 
     @Test

@@ -2,10 +2,16 @@ package dev.lockstep.server;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.ScramVerifier;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.runtime.NodeEnvironment;
@@ -13,6 +19,7 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -26,6 +33,7 @@ public final class AdminClient implements AutoCloseable {
     private static final long DEAD_LOG_NODE_SILENCE_MILLIS = 60_000;
 
     private final NodeEnvironment environment;
+    private final Messenger messenger;
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
 
@@ -33,7 +41,7 @@ public final class AdminClient implements AutoCloseable {
         environment = NodeEnvironment.start(
                 access.createNodeOptions(new Address(LOOPBACK_HOST, 0), LOOPBACK_HOST, null),
                 new SimpleMeterRegistry());
-        Messenger messenger =
+        messenger =
                 environment.callOnEventLoop(() -> new Messenger(environment)).join();
         sequencers = environment
                 .callOnEventLoop(() -> new SequencerClient(messenger, access.sequencers()))
@@ -41,6 +49,38 @@ public final class AdminClient implements AutoCloseable {
         coordinator = environment
                 .callOnEventLoop(() -> new CoordinatorClient(messenger, sequencers))
                 .join();
+    }
+
+    /** Returns the messenger, for use inside {@link #call}. */
+    public Messenger getMessenger() {
+        return messenger;
+    }
+
+    /** Returns the sequencers' client, for use inside {@link #call}. */
+    public SequencerClient getSequencerClient() {
+        return sequencers;
+    }
+
+    /** Makes the administrator a superuser with {@code password}. */
+    public void resetAdministrator(String password) {
+        CatalogUser user =
+                new CatalogUser(Gateway.SUPERUSER_NAME, ScramVerifier.fromPassword(password), true, List.of());
+        for (boolean isCommitted = false; !isCommitted; ) {
+            Catalog base = fetchCatalog();
+            byte[] difference = CatalogCodec.encodeDifference(
+                    base, base.buildNextVersion().putUser(user).build());
+            isCommitted = call(() -> sequencers.compareAndSetCatalog(base.getVersion(), difference, false))
+                    .isPresent();
+        }
+    }
+
+    private Catalog fetchCatalog() {
+        Catalog catalog = Catalog.EMPTY;
+        for (StoredCatalog difference :
+                call(() -> sequencers.getCatalogUpdate(0)).differences()) {
+            catalog = CatalogCodec.applyDifference(catalog, difference.bytes());
+        }
+        return catalog;
     }
 
     public ClusterStatus fetchClusterStatus() {
@@ -108,7 +148,8 @@ public final class AdminClient implements AutoCloseable {
         environment.close();
     }
 
-    private <T> T call(Supplier<CompletableFuture<T>> request) {
+    /** Starts a request on the event loop, and waits for its result. */
+    public <T> T call(Supplier<CompletableFuture<T>> request) {
         try {
             return environment
                     .callOnEventLoop(request)

@@ -40,6 +40,9 @@ public final class Node {
                             Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                             SequencerNode sequencer = new SequencerNode(messenger, role.sequencer(), descriptor);
                             sequencer.setDiscardAfterTimestamp(role.discardAfterTimestamp());
+                            if (role.awaitsRestore()) {
+                                sequencer.expectRestore();
+                            }
                             return new WorkerCoordinator(messenger, sequencer, role.coordinator());
                         })
                         .join();

@@ -8,7 +8,11 @@ import java.util.List;
 /** A node's role and the settings that only that role has. */
 public sealed interface RoleSettings {
     /** @param discardAfterTimestamp the end of the log at which newer state on other nodes may be discarded, or 0 */
-    record Sequencer(SequencerConfiguration sequencer, CoordinatorConfiguration coordinator, long discardAfterTimestamp)
+    record Sequencer(
+            SequencerConfiguration sequencer,
+            CoordinatorConfiguration coordinator,
+            long discardAfterTimestamp,
+            boolean awaitsRestore)
             implements RoleSettings {}
 
     record Log() implements RoleSettings {}

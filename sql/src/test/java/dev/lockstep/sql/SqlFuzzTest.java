@@ -7,6 +7,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.SessionVariables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -82,7 +83,7 @@ class SqlFuzzTest {
 
     private boolean isAccepted(String text) {
         try {
-            SqlParser.parse(text).forEach(parsed -> Binder.describe(catalog, parsed, List.of()));
+            SqlParser.parse(text).forEach(parsed -> Binder.describe(catalog, parsed, List.of(), SessionVariables.NONE));
             return true;
         } catch (LockstepException refusal) {
             assertThat(refusal.getCode().getCategory()).as(text).isEqualTo(ErrorCode.Category.INPUT);

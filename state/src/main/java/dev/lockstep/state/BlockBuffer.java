@@ -1,7 +1,6 @@
 package dev.lockstep.state;
 
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -35,9 +34,9 @@ final class BlockBuffer {
     private long handleBytes;
 
     /** The working memory that the buffers of one checkpoint share. */
-    record Encoder(ValuePool pool, BlockHeap heap, ColumnCodec codec, ByteWriter writer, TableCapture.Buffers buffers) {
+    record Encoder(ValuePool pool, BlockHeap heap, BlockCodec codec, ByteWriter writer, TableCapture.Buffers buffers) {
         Encoder(ValuePool pool, BlockHeap heap) {
-            this(pool, heap, new ColumnCodec(), new ByteWriter(), new TableCapture.Buffers());
+            this(pool, heap, new BlockCodec(), new ByteWriter(), new TableCapture.Buffers());
         }
     }
 
@@ -78,8 +77,7 @@ final class BlockBuffer {
         finishRows(1);
     }
 
-    /** Queues rows of this buffer's kind that are encoded already. */
-    void addBlock(RowBlock block) {
+    private void addBlock(RowBlock block) {
         if (hasBlock()) {
             byte[] bytes = block.bytes();
             laterBlocks.add(
@@ -149,7 +147,7 @@ final class BlockBuffer {
                     : Handles.findSizeLimit(columns, from, rowCount, MAX_BLOCK_HANDLE_BYTES, pool);
             writer.clear();
             for (long[] words : columns) {
-                encoder.codec().encode(words, from, to - from, pool, writer);
+                encoder.codec().encodeColumn(words, from, to - from, pool, writer);
             }
             addBlock(new RowBlock(kind, columnMask, to - from, writer.toByteArray()));
         }

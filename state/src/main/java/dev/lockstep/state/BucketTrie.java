@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.run.RowPositions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,24 +9,27 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Maps a row's 64-bit path to its {@link Bucket}. The path is the hash of the group key and then the hash of the whole key,
- * so one group's rows share a subtree, which splits like any other once the group is large. A directory on the top bits
+ * Maps a row's {@linkplain RowPositions position} to its {@link Bucket}.
+ * One group's rows share a subtree, which splits like any other once the group is large. A directory on the top bits
  * replaces the descent for all but those subtrees.
  */
 final class BucketTrie {
     /** The directory entry of a prefix that has several leaves. */
     static final int DEEPER = -1;
 
-    static final int GROUP_HASH_BITS = 32;
     private static final int MAX_DIRECTORY_BITS = 26;
 
-    private final Bucket root = new Bucket(0, 0, 0);
+    private final Bucket root = new Bucket(0, 0, 0, false);
     private final List<Bucket> leaves = new ArrayList<>(List.of(root));
     /** By the low bits of a group hash, where the last descent ended. */
     private final Bucket[] recentGroupRoots = Collections.nCopies(64, root).toArray(Bucket[]::new);
 
     private int[] directory = new int[2];
     private int directoryBits = 1;
+
+    Bucket getRoot() {
+        return root;
+    }
 
     /** Returns the leaves by {@link Bucket#index}. */
     List<Bucket> getLeaves() {
@@ -49,8 +53,8 @@ final class BucketTrie {
         }
     }
 
-    Bucket findLeaf(long path) {
-        return descend(findGroupRoot((int) (path >>> GROUP_HASH_BITS)), path, Long.SIZE);
+    Bucket findLeaf(long position) {
+        return descend(findGroupRoot(RowPositions.getGroupHash(position)), position, RowPositions.BITS);
     }
 
     /** Visits the leaves that may hold rows with this group hash. */
@@ -62,8 +66,12 @@ final class BucketTrie {
     /** Gives a leaf two empty children. */
     Bucket[] splitLeaf(Bucket leaf) {
         Bucket[] children = {
-            new Bucket(leaf.prefix, leaf.depth + 1, leaf.index),
-            new Bucket(leaf.prefix | (Long.MIN_VALUE >>> leaf.depth), leaf.depth + 1, leaves.size())
+            new Bucket(leaf.fromPosition, leaf.depth + 1, leaf.index, leaf.isOffloaded),
+            new Bucket(
+                    (leaf.fromPosition + leaf.getPositionLimit()) >>> 1,
+                    leaf.depth + 1,
+                    leaves.size(),
+                    leaf.isOffloaded)
         };
         leaf.children = children;
         leaves.set(leaf.index, children[0]);
@@ -78,7 +86,7 @@ final class BucketTrie {
     }
 
     private void fillDirectory(Bucket leaf) {
-        int from = (int) (leaf.prefix >>> (Long.SIZE - directoryBits));
+        int from = (int) (leaf.fromPosition >>> (RowPositions.BITS - directoryBits));
         if (leaf.depth > directoryBits) {
             directory[from] = DEEPER;
         } else {
@@ -88,23 +96,24 @@ final class BucketTrie {
 
     /** Returns the subtree of a large group, or else the leaf that holds the group. */
     private Bucket findGroupRoot(int groupHash) {
-        long prefix = (long) groupHash << GROUP_HASH_BITS;
+        long position = RowPositions.getGroupStart(groupHash);
         int slot = groupHash & (recentGroupRoots.length - 1);
         Bucket recent = recentGroupRoots[slot];
-        boolean isAncestor = recent.depth == 0 || (recent.prefix ^ prefix) >>> (Long.SIZE - recent.depth) == 0;
-        recentGroupRoots[slot] = descend(isAncestor ? recent : root, prefix, GROUP_HASH_BITS);
+        boolean isAncestor = position >= recent.fromPosition && position < recent.getPositionLimit();
+        recentGroupRoots[slot] = descend(isAncestor ? recent : root, position, RowPositions.GROUP_HASH_BITS);
         return recentGroupRoots[slot];
     }
 
-    private static Bucket descend(Bucket start, long path, int maxDepth) {
+    private static Bucket descend(Bucket start, long position, int maxDepth) {
         Bucket bucket = start;
         while (bucket.children != null && bucket.depth < maxDepth) {
-            bucket = bucket.children[bucket.selectChild(path)];
+            bucket = bucket.children[bucket.selectChild(position)];
         }
         return bucket;
     }
 
-    private static void visitLeaves(Bucket bucket, Consumer<Bucket> visitor) {
+    /** Visits the leaves under {@code bucket} in the order of their positions. The visitor may split its leaf. */
+    static void visitLeaves(Bucket bucket, Consumer<Bucket> visitor) {
         if (bucket.children == null) {
             visitor.accept(bucket);
         } else {

@@ -114,7 +114,7 @@ final class ChangeTracker {
             unconfirmed = recent;
             recent = empty;
         } else {
-            unconfirmed.absorb(recent, rowLimit, pool);
+            unconfirmed.mergeChanges(recent, rowLimit, pool);
         }
         isMarkConfirmed = false;
         if (exceedsRemovedKeyLimit(unconfirmed)) {

@@ -26,7 +26,7 @@ final class RowChanges {
     }
 
     /** Takes over the changes of the next interval, which is left empty. */
-    void absorb(RowChanges next, int rowLimit, ValuePool pool) {
+    void mergeChanges(RowChanges next, int rowLimit, ValuePool pool) {
         dirtyRows.addAll(next.dirtyRows, rowLimit);
         insertedRows.addAll(next.insertedRows, rowLimit);
         removedKeys.addAll(next.removedKeys);

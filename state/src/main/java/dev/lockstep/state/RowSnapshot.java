@@ -104,12 +104,8 @@ public final class RowSnapshot {
             }
         }
         candidates.remove(RowTable.ABSENT);
-        if (!undoLog.hasRemovalAfter(timestamp)) {
-            return candidates;
-        }
-        undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
-            if (UndoLog.getCode(entry) == UndoLog.REMOVED
-                    && prefixes.contains(UndoLog.readRemovedWords(entry, new long[prefixes.getFirst().length]))) {
+        undoLog.visitRemovalsAfter(timestamp, entry -> {
+            if (prefixes.contains(UndoLog.readRemovedWords(entry, new long[prefixes.getFirst().length]))) {
                 candidates.add(UndoLog.getRow(entry));
             }
         });

@@ -10,6 +10,7 @@ import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowStorage;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.run.RowList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -89,10 +90,13 @@ public final class RowTable {
                 + (undoLog == null ? 0 : undoLog.getSizeBytes());
     }
 
-    /** Prepares a table that is still empty for {@code rowCount} rows. */
-    public void reserveRows(int rowCount) {
+    /** Prepares a table that is still empty for {@code rowCount} rows in {@code groupCount} groups. */
+    public void reserveRows(int rowCount, int groupCount) {
         if (storage.getRowLimit() == 0) {
             index.getSlots().reserveEntries(rowCount);
+            if (groups != null) {
+                groups.getHeads().getSlots().reserveEntries(groupCount);
+            }
             storage.reserveRows(rowCount);
         }
     }
@@ -120,6 +124,20 @@ public final class RowTable {
             if (groups != null) {
                 groups.linkAll(rows, blockSize);
             }
+        }
+    }
+
+    /** Sets one value column of distinct rows, at the same time as {@link #loadRows}. */
+    public void loadColumn(int[] rows, int count, int column, long[] words) {
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int blockSize = Math.min(KeyIndex.BLOCK_SIZE, count - from);
+            for (int index = 0; index < blockSize; index++) {
+                buffers.addresses[index] = storage.getAddress(rows[from + index]);
+            }
+            Memory.gatherWords(buffers.addresses, blockSize, column, buffers.words, 0);
+            buffers.handles.retainAll(words, from, from + blockSize, pool);
+            RowList.releaseHandles(buffers.words, blockSize, pool);
+            Memory.scatterWords(buffers.addresses, blockSize, column, words, from);
         }
     }
 
@@ -351,7 +369,12 @@ public final class RowTable {
     }
 
     TableSummary getSummary() {
-        return new TableSummary(name, layout, false, getRowCount());
+        return new TableSummary(
+                name,
+                layout,
+                false,
+                getRowCount(),
+                groups == null ? 0 : groups.getHeads().getSlots().countEntries());
     }
 
     RowStorage getStorage() {

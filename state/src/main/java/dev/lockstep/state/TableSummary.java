@@ -5,4 +5,4 @@ package dev.lockstep.state;
  *
  * @param isDeltaTable whether its rows are appended, as in a {@link DeltaTable}, rather than overwritten
  */
-public record TableSummary(String name, TableLayout layout, boolean isDeltaTable, int rowCount) {}
+public record TableSummary(String name, TableLayout layout, boolean isDeltaTable, int rowCount, int groupCount) {}

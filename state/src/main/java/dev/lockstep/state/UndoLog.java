@@ -6,8 +6,10 @@ import dev.lockstep.state.memory.BlockHeap;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is needed to turn a table's rows back into those of an earlier timestamp, by row id. It is an off-heap list of
@@ -37,12 +39,15 @@ final class UndoLog {
     private static final int MIN_BLOCK_BYTES = 256;
     private static final int MAX_BLOCK_BYTES = 64 << 10;
 
+    /** Summarizing a block costs about as much as this many scans of it. */
+    private static final int SCANS_PER_SUMMARY = 4;
+
     private final BlockHeap heap;
     private final ValuePool pool;
     private final int width;
     private final List<Block> blocks = new ArrayList<>(0);
     private long stepTimestamp;
-    private long lastRemovalTimestamp;
+
     private int stepRowLimit;
     private long writeAddress;
 
@@ -57,6 +62,11 @@ final class UndoLog {
         long endAddress;
         long handlesAddress;
         long lastTimestamp;
+        long lastRemovalTimestamp;
+        int lookupCount;
+
+        @Nullable
+        UndoSummary summary;
 
         Block(long address, int sizeBytes) {
             this.address = address;
@@ -141,7 +151,7 @@ final class UndoLog {
             return;
         }
         reserve(1 + 2 * width);
-        lastRemovalTimestamp = stepTimestamp;
+        blocks.getLast().lastRemovalTimestamp = stepTimestamp;
         append(toHeader(row, REMOVED, 0));
         for (int column = 0; column < width; column++) {
             long word = Memory.getWord(rowAddress, column);
@@ -167,7 +177,7 @@ final class UndoLog {
         long visitedTimestamp = timestamp;
         long entryCount = 0;
         for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
-            long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
+            long endAddress = getEndAddress(block);
             for (long entry = block.findStepAfter(timestamp);
                     entry < endAddress;
                     entry += getWordCount(entry) * Long.BYTES) {
@@ -186,13 +196,17 @@ final class UndoLog {
 
     /** Visits the entries after {@code timestamp} of {@code rows}. A bit filter rejects most other entries cheaply. */
     void visitRowEntriesAfter(long timestamp, IntSet rows, EntryVisitor visitor) {
+        int[] rowArray = rows.toIntArray();
         long[] filter = new long[Integer.highestOneBit(rows.size() | 1)];
         int wordMask = filter.length - 1;
         rows.forEach((int row) -> filter[(row / Long.SIZE) & wordMask] |= 1L << row);
         for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
-            long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
-            for (long entry = block.findStepAfter(timestamp);
-                    entry < endAddress;
+            UndoSummary summary = findSummary(block);
+            if (summary != null && !summary.mayContainAnyRow(rowArray)) {
+                continue;
+            }
+            for (long entry = block.findStepAfter(timestamp), end = getEndAddress(block);
+                    entry < end;
                     entry += getWordCount(entry) * Long.BYTES) {
                 int row = getRow(entry);
                 if ((filter[(row / Long.SIZE) & wordMask] >>> row & 1) != 0
@@ -204,8 +218,47 @@ final class UndoLog {
         }
     }
 
-    boolean hasRemovalAfter(long timestamp) {
-        return lastRemovalTimestamp > timestamp;
+    /** Visits the {@link #REMOVED} entries after {@code timestamp}. */
+    void visitRemovalsAfter(long timestamp, EntryVisitor visitor) {
+        for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
+            if (block.lastRemovalTimestamp <= timestamp) {
+                continue;
+            }
+            UndoSummary summary = findSummary(block);
+            if (summary != null) {
+                summary.visitRemovals(block.findStepAfter(timestamp), visitor);
+            } else {
+                visitBlock(block, block.findStepAfter(timestamp), entry -> {
+                    if (getCode(entry) == REMOVED) {
+                        visitor.visit(entry);
+                    }
+                });
+            }
+        }
+    }
+
+    /** Counts a lookup, and returns the summary of a block that is full and has been looked up often, or else null. */
+    private @Nullable UndoSummary findSummary(Block block) {
+        if (block.summary == null && block != blocks.getLast() && ++block.lookupCount > SCANS_PER_SUMMARY) {
+            LongArrayList entries = new LongArrayList(block.sizeBytes / Long.BYTES);
+            visitBlock(block, block.address, entries::add);
+            block.summary = new UndoSummary(heap, block.address, entries);
+        }
+        return block.summary;
+    }
+
+    private void visitBlock(Block block, long firstEntry, EntryVisitor visitor) {
+        for (long entry = firstEntry, end = getEndAddress(block);
+                entry < end;
+                entry += getWordCount(entry) * Long.BYTES) {
+            if (getCode(entry) != STEP) {
+                visitor.visit(entry);
+            }
+        }
+    }
+
+    private long getEndAddress(Block block) {
+        return block == blocks.getLast() ? writeAddress : block.endAddress;
     }
 
     long getSizeBytes() {
@@ -317,6 +370,9 @@ final class UndoLog {
     private void freeBlock(Block block) {
         for (long address = block.handlesAddress; address < block.address + block.sizeBytes; address += Long.BYTES) {
             pool.release(Memory.getLong(address));
+        }
+        if (block.summary != null) {
+            block.summary.free(heap);
         }
         heap.free(block.address, block.sizeBytes);
     }

@@ -2,6 +2,7 @@ package dev.lockstep.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
@@ -11,15 +12,19 @@ import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.run.RunSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A row is (group, member, count). Group 0 is large, and every tenth member is text in the pool. */
 final class DeltaTableTest {
@@ -29,11 +34,14 @@ final class DeltaTableTest {
 
     private final PartStore parts = new PartStore();
 
+    private long minOffloadBytes = 1 << 20;
+
     private record Key(long group, long member) {}
 
-    private static final class Replica implements AutoCloseable {
+    private final class Replica implements AutoCloseable {
         final ValuePool pool = new ValuePool();
-        final StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
+        final StateStore store =
+                new StateStore(pool, MemoryBudget.createUnlimited(), parts.createSource(minOffloadBytes));
 
         DeltaTable getTable() {
             DeltaTable table = store.openDeltaTable("rows", LAYOUT);
@@ -93,8 +101,9 @@ final class DeltaTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void restoresIncrementsThatAlternatingReplicasWriteDuringChanges(int shardCount) {
+    @CsvSource({"1,false", "2,false", "3,false", "1,true", "3,true"})
+    void restoresIncrementsThatAlternatingReplicasWriteDuringChanges(int shardCount, boolean isOffloaded) {
+        minOffloadBytes = isOffloaded ? 1 : Long.MAX_VALUE;
         Random random = new Random(shardCount);
         Map<Key, Long> expected = new HashMap<>();
         try (Replica first = new Replica();
@@ -113,7 +122,7 @@ final class DeltaTableTest {
                     continue;
                 }
                 manifest = parts.writeCheckpoint(writer, () -> applyRandomStep(replicas, expected, random, 4_000));
-                second.store.confirmCheckpoint(manifest.timestamp());
+                second.store.confirmCheckpoint(manifest);
                 assertThat(readCheckpoint(manifest, shardCount)).isEqualTo(expectedAtMark);
                 // Only one replica is read, so their buckets split differently.
                 Map<Key, Long> content = new HashMap<>();
@@ -124,7 +133,7 @@ final class DeltaTableTest {
     }
 
     @Test
-    void packsCheckpointedRowsOfALargeTableAndStillFindsCancelsAndRestoresThem() {
+    void offloadsCheckpointedRowsOfALargeTableAndStillFindsCancelsAndRestoresThem() {
         Random random = new Random(1);
         Map<Key, Long> expected = new HashMap<>();
         try (Replica replica = new Replica()) {
@@ -138,19 +147,28 @@ final class DeltaTableTest {
                         new CheckpointWriter(
                                 replica.store, new ShardRange(0, 1), isFull ? null : manifest, new byte[0]),
                         () -> applyWideStep(replica, expected, random, 500));
-                replica.store.confirmCheckpoint(manifest.timestamp());
+                replica.store.confirmCheckpoint(manifest);
+                parts.retainParts(manifest);
             }
 
-            assertThat(replica.getTable().getPackedRowCount())
-                    .isGreaterThan(replica.getTable().getRowCount() / 2);
+            assertThat((long) replica.getTable().getSummary().rowCount())
+                    .isLessThan(replica.getTable().getRowCount() / 2);
             assertThat(readCheckpoint(manifest, 1).equals(expectedAtMark)).isTrue();
-            // Enough lookups to split the packed buckets.
-            for (int count = 0; count < 100; count++) {
-                replica.getTable().findRows(new long[] {1}, new IntArrayList());
-            }
             Map<Key, Long> content = new HashMap<>();
             replica.addContent(content);
             assertThat(content.equals(expected)).isTrue();
+
+            // Enough lookups to load the runs back into memory.
+            for (int count = 0; count < 2_000; count++) {
+                replica.getTable().findRows(new long[] {1}, new IntArrayList());
+                replica.getTable().clearFoundRows();
+            }
+            replica.addContent(new HashMap<>());
+            int readCount = parts.getReadCount();
+            content.clear();
+            replica.addContent(content);
+            assertThat(content.equals(expected)).isTrue();
+            assertThat(parts.getReadCount()).isEqualTo(readCount);
             replica.store.dropDeltaTable("rows");
             for (int step = 0; step < 100; step++) {
                 replica.store.beginStep(replica.store.getTimestamp() + 1);
@@ -158,6 +176,114 @@ final class DeltaTableTest {
             replica.pool.sweep();
             assertThat(replica.pool.getValueCount()).isZero();
         }
+    }
+
+    @Test
+    void mergesRunsAcrossCheckpointsOfAlternatingAndLaggingReplicas() {
+        minOffloadBytes = 16_000;
+        Random random = new Random(1);
+        Map<Key, Long> expected = new HashMap<>();
+        try (Replica first = new Replica();
+                Replica second = new Replica()) {
+            List<Replica> replicas = new ArrayList<>(List.of(first, second));
+            CheckpointManifest manifest = null;
+            int openMergeCount = 0;
+            for (int round = 0; round < 70; round++) {
+                applyRandomStep(replicas, expected, random, 1_000);
+                Collections.shuffle(replicas, random);
+                replicas.getLast().store.markCheckpoint();
+                manifest = writeCheckpoint(replicas.getFirst(), new ShardRange(0, 1), manifest);
+                if (random.nextInt(4) > 0) {
+                    replicas.getLast().store.confirmCheckpoint(manifest);
+                }
+                RunSet runs = manifest.tables().getFirst().runs();
+                openMergeCount += runs.merges().size();
+                assertThat(runs.listRuns()).hasSizeLessThan(24);
+                if (round % 7 == 0) {
+                    Map<Key, Long> content = new HashMap<>();
+                    replicas.getLast().addContent(content);
+                    assertThat(content.equals(expected)
+                                    && readCheckpoint(manifest, 2).equals(expected))
+                            .isTrue();
+                }
+            }
+            assertThat(openMergeCount).isPositive();
+        }
+    }
+
+    @Test
+    void releasesAllPartsOnceAllRowsAreRetracted() {
+        Map<Key, Long> expected = new HashMap<>();
+        try (Replica replica = new Replica()) {
+            applyWideStep(replica, expected, new Random(1), 50_000);
+            CheckpointManifest manifest = writeCheckpoint(replica, new ShardRange(0, 1), null);
+            assertThat(manifest.listRunParts()).isNotEmpty();
+            replica.applyStep(Maps.transformValues(expected, count -> -count));
+            for (int round = 0; round < 3; round++) {
+                manifest = writeCheckpoint(replica, new ShardRange(0, 1), manifest);
+                replica.applyStep(Map.of());
+            }
+            assertThat(manifest.getParts()).isEmpty();
+        }
+    }
+
+    @Test
+    void returnsTheMemoryOfABurstOnceItIsOffloaded() {
+        try (Replica replica = new Replica()) {
+            long[] keys = LongStream.range(0, 1_500_000).toArray();
+            DeltaTable table = replica.store.openDeltaTable("rows", LAYOUT);
+            table.appendRows(new long[][] {keys, keys, keys}, keys.length);
+            CheckpointManifest manifest = null;
+            for (int round = 0; round < 2; round++) {
+                manifest = writeCheckpoint(replica, new ShardRange(0, 1), manifest);
+                table.appendRows(new long[][] {keys, keys, keys}, 100);
+                for (int step = 0; step < 500; step++) {
+                    replica.store.beginStep(replica.store.getTimestamp() + 1);
+                }
+            }
+            table.appendRows(new long[][] {keys, keys, keys}, 100);
+            IntArrayList rows = new IntArrayList();
+            table.findRows(new long[] {7}, rows);
+
+            assertThat(table.getMemoryBytes()).isLessThan(1 << 20);
+            assertThat(rows.intStream().mapToLong(row -> Memory.getWord(table.getAddress(row), 2)))
+                    .containsExactly(7L, 7L, 7L, 7L);
+        }
+    }
+
+    @Test
+    void rescalesRepeatedlyWithoutRewritingRuns() {
+        Map<Key, Long> expected = new HashMap<>();
+        List<CheckpointManifest> manifests;
+        try (Replica replica = new Replica()) {
+            applyWideStep(replica, expected, new Random(1), 50_000);
+            manifests = List.of(writeCheckpoint(replica, new ShardRange(0, 1), null));
+        }
+        int partCount = parts.getParts().size();
+        for (int shardCount : new int[] {3, 2, 5, 1}) {
+            List<CheckpointManifest> sources = manifests;
+            Map<Key, Long> content = new HashMap<>();
+            manifests = new ArrayList<>();
+            for (int index = 0; index < shardCount; index++) {
+                try (Replica shard = new Replica()) {
+                    ShardRange range = new ShardRange(index, shardCount);
+                    assertThat(new CheckpointRestorer(shard.store, range, sources).isComplete())
+                            .isTrue();
+                    shard.applyStep(Map.of());
+                    shard.addContent(content);
+                    manifests.add(writeCheckpoint(shard, range, sources.getFirst()));
+                }
+            }
+            assertThat(content.equals(expected)).isTrue();
+        }
+        assertThat(parts.getParts()).hasSize(partCount);
+    }
+
+    private CheckpointManifest writeCheckpoint(Replica replica, ShardRange range, CheckpointManifest base) {
+        CheckpointManifest manifest =
+                parts.writeCheckpoint(new CheckpointWriter(replica.store, range, base, new byte[0]), () -> {});
+        replica.store.confirmCheckpoint(manifest);
+        return manifest;
     }
 
     @Test

@@ -60,9 +60,9 @@ public final class PostgresServer implements AutoCloseable {
         return start(PostgresServer::getProgram, settings);
     }
 
-    /** Starts a server of the newest release, if {@code POSTGRES_NEWEST_BIN} names the directory of its binaries. */
+    /** Starts a server of the newest release, if {@code TEST_PROGRAMS_BIN} names the directory of its binaries. */
     public static Optional<PostgresServer> startNewest(String... settings) {
-        return Optional.ofNullable(System.getenv("POSTGRES_NEWEST_BIN"))
+        return Optional.ofNullable(System.getenv("TEST_PROGRAMS_BIN"))
                 .map(binaryDirectory ->
                         start(name -> Path.of(binaryDirectory, name).toString(), settings));
     }
@@ -223,7 +223,7 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private static int findFreePort() throws IOException {
+    public static int findFreePort() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
         }

@@ -9,6 +9,11 @@ public interface Scheduler extends Executor {
     @Override
     void execute(Runnable task);
 
+    /** Like {@link #execute}, and in one order with it, but the event loop need not wake up before its next event. */
+    default void executeLazily(Runnable task) {
+        execute(task);
+    }
+
     /** Runs {@code task} once after {@code delay} on the monotonic clock. */
     Cancellable schedule(Duration delay, Runnable task);
 

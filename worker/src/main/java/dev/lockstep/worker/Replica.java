@@ -4,13 +4,13 @@ import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.state.StateStore;
-import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
-import dev.lockstep.worker.checkpoint.CheckpointLoader;
 import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
 import dev.lockstep.worker.checkpoint.Checkpointer;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.checkpoint.UploadSchedule;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.history.FeedHistory;
@@ -20,7 +20,6 @@ import dev.lockstep.worker.input.RecordStream;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputPublisher;
 import dev.lockstep.worker.read.ReadService;
-import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.shard.ProgressReporter;
 import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
@@ -55,8 +54,10 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final int groupIndex;
     private final long startTimestamp;
     private final long restoreVersion;
+    private final ShardGroup shards;
     private final ReplicaSupervisor supervisor;
     private final BlobAccess blobs;
+    private final PartAccess parts;
     private final List<ShardThread> threads;
     private final Exchange exchange;
     private final RecordStream records;
@@ -84,8 +85,8 @@ final class Replica implements ReplicaSupervisor.Listener {
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
 
-    /** Starts restoring the checkpoint of {@code topology}. */
-    Replica(WorkerContext context, Topology topology, Layout layout) {
+    /** Takes over {@code shards}, which restore the checkpoint of {@code topology}. */
+    Replica(WorkerContext context, Topology topology, Layout layout, ShardGroup shards) {
         Messenger messenger = context.messenger();
         Environment environment = context.getEnvironment();
         WorkerConfiguration configuration = context.configuration();
@@ -96,15 +97,12 @@ final class Replica implements ReplicaSupervisor.Listener {
         this.startTimestamp = start;
         this.restoreVersion = topology.version();
         this.completedTimestamp = start;
-        supervisor = new ReplicaSupervisor(
-                environment,
-                context.coordinator(),
-                layout.generation(),
-                configuration.dataflow().semantics(),
-                this);
+        this.shards = shards;
+        supervisor = shards.getSupervisor();
         groupIndex = layout.findGroup(messenger.getLocalAddress());
-        blobs = new BlobAccess(environment, context.sequencers().getLogClient());
-        threads = context.createThreads(layout, groupIndex, supervisor, this::close);
+        blobs = shards.getBlobs();
+        parts = shards.getParts();
+        threads = shards.getThreads();
         supervisor.updateTopology(topology);
         exchange = new Exchange(
                 messenger, context.exchangeSpool(), layout, groupIndex, start, configuration.exchangeRetentionBytes());
@@ -127,13 +125,12 @@ final class Replica implements ReplicaSupervisor.Listener {
         checkpointer = new Checkpointer(
                 environment,
                 blobs,
+                parts,
                 context.coordinator(),
                 new Checkpointer.Source(layout.generation(), groupIndex, threads, history),
                 this::getUploadSchedule);
         configureExchange();
-        LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
-        ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
-        new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore).start();
+        shards.attachReplica(this, this::finishRestore);
     }
 
     int getGroupIndex() {
@@ -150,6 +147,10 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     Exchange getExchange() {
         return exchange;
+    }
+
+    InputPrefetcher getInputs() {
+        return inputs;
     }
 
     RecordStream getRecords() {
@@ -177,7 +178,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 Math.min(completedTimestamp - startTimestamp, StateStore.HISTORY_MILLIS),
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
-                isLoading() ? startTimestamp : 0,
+                getLeasedTimestamp(),
                 checkpointer.isWriting(),
                 supervisor.getSemantics(),
                 hasOtherSemantics,
@@ -214,8 +215,9 @@ final class Replica implements ReplicaSupervisor.Listener {
         publisher.expireLeases();
         // A lease expires if the coordinator does not hear from this worker, and a newer checkpoint then releases its
         // blobs.
-        boolean hasLostBlob = blobs.hasFailingRead()
-                && topology.checkpoint().timestamp() > (isLoading() ? startTimestamp : completedTimestamp);
+        long newestTimestamp = topology.checkpoint().timestamp();
+        boolean hasLostBlob = (parts.hasFailingRead() && newestTimestamp > getLeasedTimestamp())
+                || (blobs.hasFailingRead() && newestTimestamp > completedTimestamp);
         if (!exchange.repair() || !records.repair() || hasLostBlob) {
             LOGGER.warn(
                     "The input or exchange messages of group={} after timestamp={} are gone; waiting for a newer checkpoint",
@@ -231,35 +233,24 @@ final class Replica implements ReplicaSupervisor.Listener {
     void close() {
         if (phase != Phase.STALE) {
             phase = Phase.STALE;
-            blobs.close();
             records.close();
             exchange.discardMessages();
             checkpointer.close();
-            threads.forEach(thread -> thread.close(context.idleExecutors()::add));
+            shards.close();
         }
     }
 
     /** See {@link ShardThread#freeState}. */
     void freeState() {
-        threads.forEach(ShardThread::freeState);
+        shards.freeState();
     }
 
-    /** Returns whether this replica still reads the checkpoint at {@link #startTimestamp}. */
-    private boolean isLoading() {
-        return phase == Phase.RESTORING
-                || threads.stream()
-                        .anyMatch(thread -> !thread.getLoadCompletion().isDone());
+    /** Returns the timestamp of the checkpoint whose parts this replica reads. */
+    private long getLeasedTimestamp() {
+        return Math.max(startTimestamp, checkpointer.getConfirmedTimestamp());
     }
 
     private void finishRestore(RestoredState state) {
-        LOGGER.info("Restored group={} of generation={}", groupIndex, layout.generation());
-        context.getEnvironment()
-                .whenComplete(
-                        Futures.collectAll(threads.stream()
-                                .map(ShardThread::getLoadCompletion)
-                                .toList()),
-                        _ -> LOGGER.info("Loaded all rows of group={} at timestamp={}", groupIndex, completedTimestamp),
-                        context.getEnvironment()::halt);
         phase = Phase.RUNNING;
         catalog = state.catalog();
 
@@ -296,7 +287,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         if (phase != Phase.RUNNING || next == null) {
             return;
         }
-        progress.handleInput(next.timestamp(), next.previousTimestamp());
+        progress.handleInput(next.timestamp(), inputs.getCompletionNanos());
         if (!driver.isIdle() || isYielding || history.isFull() || exchange.isFull()) {
             return;
         }
@@ -317,16 +308,16 @@ final class Replica implements ReplicaSupervisor.Listener {
         close();
     }
 
-    private void reportProgress(long reportedTimestamp, long readyTimestamp) {
+    private void reportProgress(Progress reported) {
         if (phase == Phase.RUNNING && topology.isServing(layout.generation())) {
-            context.sequencers().reportProgress(reportedTimestamp, readyTimestamp);
+            context.sequencers().reportProgress(reported);
         }
     }
 
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
         completedTimestamp = record.timestamp();
         boolean isBehind = records.getLagMillis(completedTimestamp) > BACKLOG_LAG_MILLIS;
-        threads.forEach(thread -> thread.setBacklog(isBehind));
+        parts.setBacklog(isBehind);
         hasOtherSemantics = !steps.getFirst().semantics().equals(supervisor.getSemantics());
         supervisor.completeStep(completedTimestamp, steps.getFirst());
         CompletedTimestamp output = CompletedTimestamp.fromShards(

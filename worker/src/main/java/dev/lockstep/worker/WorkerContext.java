@@ -4,12 +4,14 @@ import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.ExchangeSpool;
 import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
+import dev.lockstep.worker.storage.PartCache;
 import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,15 +30,24 @@ record WorkerContext(
         ReplicaCaller caller,
         HistoryFilter historyFilter,
         ExchangeSpool exchangeSpool,
+        PartCache partCache,
         WorkerConfiguration configuration,
         Deque<Executor> idleExecutors) {
     Environment getEnvironment() {
         return messenger.getEnvironment();
     }
 
+    PartAccess createPartAccess() {
+        return new PartAccess(getEnvironment(), sequencers.getLogClient(), partCache, configuration);
+    }
+
     /** Creates the threads of one group's shards. {@code corruptionListener} runs if one of them has discarded its state. */
     List<ShardThread> createThreads(
-            Layout layout, int groupIndex, ReplicaSupervisor supervisor, Runnable corruptionListener) {
+            Layout layout,
+            int groupIndex,
+            PartAccess parts,
+            ReplicaSupervisor supervisor,
+            Runnable corruptionListener) {
         List<ShardThread> threads = new ArrayList<>();
         for (int index = 0; index < layout.shardsPerGroup(); index++) {
             Executor executor = idleExecutors.isEmpty()
@@ -47,6 +58,7 @@ record WorkerContext(
                     getEnvironment(),
                     executor,
                     ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())
+                            .withPartSource(parts)
                             .withLimits(configuration.dataflow().limits())
                             .withBackfillRowsPerStep(configuration.dataflow().backfillRowsPerStep()),
                     supervisor,

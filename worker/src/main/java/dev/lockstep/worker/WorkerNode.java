@@ -10,6 +10,7 @@ import dev.lockstep.state.memory.MemoryUse;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.RestartHint;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
@@ -18,6 +19,7 @@ import dev.lockstep.worker.exchange.ExchangeStatus;
 import dev.lockstep.worker.history.HistoryFilter;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
+import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.worker.input.RecordMessage;
 import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.Subscription;
@@ -32,6 +34,7 @@ import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.ViewMonitor;
 import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.storage.PartCache;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,10 +46,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point of a worker process. It runs a {@link Replica} for each layout that lists it, usually one, and routes
- * messages to them by generation. A worker keeps nothing on its own disk that it would need after a restart.
+ * messages to them by generation. Its own disk holds only copies, which shorten a restart.
  */
 public final class WorkerNode {
     private final WorkerContext context;
@@ -55,6 +59,9 @@ public final class WorkerNode {
     private final ReplayService replays;
     private final Map<Long, Replica> replicas = new TreeMap<>();
     private Topology topology = Topology.INITIAL;
+
+    /** The shards that are restored from the {@link RestartHint}, until the first topology arrives. */
+    private @Nullable ShardGroup hintedShards;
 
     /** Joins the cluster through {@code seeds}, the address of at least one sequencer. Call it on the event loop. */
     public WorkerNode(
@@ -67,17 +74,22 @@ public final class WorkerNode {
                 sequencers,
                 new CoordinatorClient(messenger, sequencers),
                 new ReplicaCaller(messenger),
-                new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
+                new HistoryFilter(messenger.getEnvironment(), configuration.threadCount() / 2 + 1),
                 new ExchangeSpool(messenger.getEnvironment()),
+                new PartCache(
+                        messenger.getEnvironment(), configuration.storage().cacheLimitBytes()),
                 configuration,
                 new ArrayDeque<>());
         this.replays = new ReplayService(
                 messenger,
                 sequencers,
                 new OutcomeReader(context.caller(), () -> topology.serving()),
+                context::createPartAccess,
                 configuration.memoryBudget(),
                 configuration.threadCount());
         new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
+        context.getEnvironment()
+                .whenComplete(RestartHint.loadHint(context.getEnvironment().getDisk()), this::restoreHint, _ -> {});
         registerMessageHandlers();
         registerRequestHandlers();
         registerMetrics(context.getEnvironment().getMetrics());
@@ -108,6 +120,9 @@ public final class WorkerNode {
     public void freeState() {
         replicas.values().forEach(Replica::freeState);
         replays.freeState();
+        if (hintedShards != null) {
+            hintedShards.freeState();
+        }
     }
 
     private void registerMessageHandlers() {
@@ -119,6 +134,10 @@ public final class WorkerNode {
                 ExchangeStatus.TYPE,
                 ExchangeStatus::generation,
                 (replica, source, status) -> replica.getExchange().handleStatus(source, status));
+        registerMessage(
+                ChunkNotice.TYPE,
+                ChunkNotice::generation,
+                (replica, _, notice) -> replica.getInputs().stageChunk(notice.chunk()));
         registerMessage(
                 RecordMessage.TYPE,
                 RecordMessage::generation,
@@ -172,8 +191,7 @@ public final class WorkerNode {
         Replica replica =
                 getRunningReplica(request.generation(), _ -> request.range().head());
         Layout layout = replica.getLayout();
-        CompletableFuture<HistoryPage> localPage = replica.getHistory()
-                .read(request.selection(), request.afterTimestamp(), request.getShareBytes(1), request.isForFeed());
+        CompletableFuture<HistoryPage> localPage = replica.getHistory().readPage(request);
         return request.gatherPages(
                 context.caller(), layout, request.range().splitTail(layout.getGroupCount()), List.of(localPage));
     }
@@ -195,7 +213,11 @@ public final class WorkerNode {
 
     /** Replicas are closed first, so that their threads free the old state before they restore the new. */
     private void updateTopology(Topology newTopology) {
+        if (!newTopology.checkpoint().equals(topology.checkpoint())) {
+            saveHint(newTopology);
+        }
         topology = newTopology;
+        ShardGroup confirmedShards = takeHintedShards();
         Address address = messenger.getLocalAddress();
         for (Replica replica : List.copyOf(replicas.values())) {
             long generation = replica.getLayout().generation();
@@ -212,8 +234,55 @@ public final class WorkerNode {
         }
         for (Layout layout : topology.getLayouts()) {
             if (layout.findGroup(address) >= 0 && !layout.equals(topology.retiring())) {
-                replicas.computeIfAbsent(layout.generation(), _ -> new Replica(context, topology, layout));
+                replicas.computeIfAbsent(
+                        layout.generation(),
+                        _ -> new Replica(
+                                context,
+                                topology,
+                                layout,
+                                confirmedShards != null && topology.isServing(layout.generation())
+                                        ? confirmedShards
+                                        : new ShardGroup(context, layout, topology.checkpoint(), null)));
             }
+        }
+    }
+
+    private void restoreHint(RestartHint hint) {
+        if (topology.version() == 0 && hint.layout().findGroup(messenger.getLocalAddress()) == hint.groupIndex()) {
+            hintedShards = new ShardGroup(context, hint.layout(), hint.checkpoint(), hint.manifest());
+        }
+    }
+
+    /** Returns the hinted shards if the serving layout can use them, and otherwise closes them. */
+    private @Nullable ShardGroup takeHintedShards() {
+        ShardGroup shards = hintedShards;
+        Layout serving = topology.serving();
+        hintedShards = null;
+        if (shards == null || (serving != null && shards.isUsableFor(serving, topology.checkpoint()))) {
+            return shards;
+        }
+        shards.close();
+        return null;
+    }
+
+    /** Saves a hint if the worker caches parts. Without a current one, a restore only starts later. */
+    private void saveHint(Topology current) {
+        Layout serving = current.serving();
+        int groupIndex = serving == null ? -1 : serving.findGroup(messenger.getLocalAddress());
+        if (serving != null
+                && groupIndex >= 0
+                && current.checkpoint().generation() == serving.generation()
+                && context.partCache().getSizeBytes() > 0) {
+            context.getEnvironment()
+                    .whenComplete(
+                            RestartHint.saveHint(
+                                    context.getEnvironment().getDisk(),
+                                    context.sequencers().getLogClient(),
+                                    serving,
+                                    groupIndex,
+                                    current.checkpoint()),
+                            _ -> {},
+                            _ -> {});
         }
     }
 
@@ -237,6 +306,7 @@ public final class WorkerNode {
                 account -> MemoryStatus.measureBudget(account).getHeadroomBytes());
         metrics.gauge("lockstep.worker.operator.heap.bytes", budget.getHeap(), HeapBudget::getUsedBytes);
         metrics.gauge("lockstep.worker.exchange.spooled.bytes", context.exchangeSpool(), ExchangeSpool::getStoredBytes);
+        metrics.gauge("lockstep.worker.part.cache.bytes", context.partCache(), PartCache::getSizeBytes);
         metrics.gauge("lockstep.worker.state.spilled.bytes", budget, MemoryBudget::getSpilledBytes);
     }
 }

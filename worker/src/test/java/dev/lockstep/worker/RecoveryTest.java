@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stalls are measured in simulated time. */
@@ -82,14 +83,71 @@ class RecoveryTest {
     }
 
     @Test
-    void rollsBackWhenBothReplicasRestart() {
-        try (TestCluster cluster = new TestCluster(5, 6)) {
+    void catchesUpFromTheCheckpointThatPrecedesItsRestart() {
+        try (TestCluster cluster = new TestCluster(
+                15, 4, TestCluster.WORKER, TestCluster.COORDINATOR.withCheckpointInterval(Duration.ofSeconds(10)))) {
+            cluster.waitUntil(status -> status.checkpointTimestamp() > 0);
+            cluster.runForSeconds(2);
+            long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+            SimulatedNode restarted = cluster.getReplicas(0).getLast();
+
+            cluster.restartWorker(restarted, TestCluster.WORKER);
+            cluster.waitForState(restarted, State.SERVING);
+
+            assertThat(cluster.getStatus().checkpointTimestamp()).isEqualTo(checkpointTimestamp);
+            cluster.getReplicas(0).getFirst().kill();
+            cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000000, false", "2000, true"})
+    void rollsBackWhenBothReplicasRestartOnlyIfMessagesAreGone(long exchangeBytes, boolean isRollbackExpected) {
+        try (TestCluster cluster = new TestCluster(
+                5, 6, TestCluster.WORKER.withBufferBytes(exchangeBytes, 100_000_000), TestCluster.COORDINATOR)) {
             cluster.runForSeconds(12);
+            SimulatedNode other = cluster.getReplicas(0).getFirst();
+            List<Long> generations = cluster.getGenerations(other);
             List<SimulatedNode> replicas = cluster.getReplicas(1);
             replicas.forEach(SimulatedNode::kill);
             replicas.forEach(SimulatedNode::start);
             cluster.runForSeconds(5);
+            assertThat(!cluster.getGenerations(other).equals(generations)).isEqualTo(isRollbackExpected);
             assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(3_000);
+            cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5000, 6000", "12, 2000, 4500"})
+    void checkpointsSoonerWhenAReplayWouldBeLong(
+            long computeDelayMillis, long minSpacingMillis, long maxSpacingMillis) {
+        try (TestCluster cluster = new TestCluster(17, 2)) {
+            cluster.getWorkers().forEach(node -> node.setComputeDelay(Duration.ofMillis(computeDelayMillis)));
+            cluster.waitUntil(status -> status.checkpointTimestamp() > 0);
+            long firstTimestamp = cluster.getStatus().checkpointTimestamp();
+
+            cluster.waitUntil(status -> status.checkpointTimestamp() > firstTimestamp);
+
+            assertThat(cluster.getStatus().checkpointTimestamp() - firstTimestamp)
+                    .isBetween(minSpacingMillis, maxSpacingMillis);
+        }
+    }
+
+    @Test
+    void acknowledgesInputWhileAGroupIsDown() {
+        try (TestCluster cluster = new TestCluster(16, 2)) {
+            cluster.runForSeconds(25);
+            List<SimulatedNode> replicas = cluster.getWorkers();
+            replicas.forEach(SimulatedNode::kill);
+            cluster.runForSeconds(40);
+
+            assertThat(cluster.getClient().getAcknowledgedTimestamp())
+                    .isGreaterThan(cluster.simulation.getWallMillis() - 1_000);
+            replicas.forEach(SimulatedNode::start);
+            cluster.runForSeconds(5);
+            assertThat(cluster.getClient().getPublishedTimestamp())
+                    .isGreaterThan(cluster.simulation.getWallMillis() - 1_000);
             cluster.verifyResults();
         }
     }

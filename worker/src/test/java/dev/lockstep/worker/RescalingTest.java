@@ -2,8 +2,11 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,6 +36,26 @@ class RescalingTest {
             assertThat(cluster.getStatus().groupCount()).isEqualTo(3);
             assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_STALL_MILLIS);
             cluster.verifyResults();
+        }
+    }
+
+    /** One of the new groups inherits no history, and its first chunk is sealed some time before it is stored. */
+    @Test
+    void servesAllHistoryDuringTheFirstCheckpointAfterGrowing() {
+        try (TestCluster cluster = new TestCluster(4, 2)) {
+            cluster.waitUntil(status -> status.checkpointTimestamp() > 0);
+            cluster.addWorker(TestCluster.WORKER);
+            cluster.addWorker(TestCluster.WORKER);
+            cluster.waitUntil(status -> status.groupCount() == 2);
+            long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+            cluster.runForSeconds(1);
+            long cursor = checkpointTimestamp - 200;
+            List<OutputChecksum> expected = readChecksums(cluster, cursor);
+
+            while (cluster.getStatus().checkpointTimestamp() == checkpointTimestamp) {
+                assertThat(readChecksums(cluster, cursor)).startsWith(expected.toArray(OutputChecksum[]::new));
+                cluster.simulation.runFor(Duration.ofMillis(50));
+            }
         }
     }
 
@@ -67,8 +90,17 @@ class RescalingTest {
                 cluster.changeCatalog("DROP MATERIALIZED VIEW richest");
             }
             cluster.runForSeconds(10);
+
             assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_STALL_MILLIS);
             cluster.verifyResults();
         }
+    }
+
+    private static List<OutputChecksum> readChecksums(TestCluster cluster, long cursor) {
+        return cluster
+                .waitFor(cluster.getClient().getWorkers().readHistory(ViewSelection.EMPTY, cursor, 16 << 20))
+                .stream()
+                .map(CompletedTimestamp::checksum)
+                .toList();
     }
 }

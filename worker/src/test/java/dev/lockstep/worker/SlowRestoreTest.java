@@ -68,7 +68,6 @@ class SlowRestoreTest {
         assertThat(neighbor.getDisk().getUsedBytes()).isZero();
     }
 
-    /** The first checkpoint precedes what the former process had acknowledged, so the restore starts from the second. */
     private void startSlowRestore() {
         restarted.kill();
         cluster.setWorkerDecorator(this::suspendComputeTasks);

@@ -54,6 +54,9 @@ final class TestCluster implements AutoCloseable {
     /** Starts the nodes, creates the schema and starts the traffic. */
     TestCluster(long seed, int workerCount, WorkerConfiguration worker, CoordinatorConfiguration coordinator) {
         simulation = new Simulation(seed);
+        if (!worker.storage().equals(StorageOptions.DEFAULT)) {
+            simulation.allowBlockingTasks();
+        }
         simulation.addNode(SEEDS.getFirst(), environment -> {
             Messenger messenger = new Messenger(environment);
             SequencerConfiguration configuration =

@@ -14,6 +14,7 @@ public final class Scenarios {
     private static final TestTable WIDE = new TestTable("iso_wide", 150, 1 << 20);
     private static final TestTable LARGE = new TestTable("iso_large", 2_000_000, 0);
     private static final TestTable FACTS = new TestTable("iso_facts", 10_000_000, 0);
+    private static final TestTable HUGE = new TestTable("iso_huge", 40_000_000, 0);
     private static final String CREATE_VIEW = "CREATE MATERIALIZED VIEW IF NOT EXISTS iso_view AS ";
     private static final String DROP_VIEW = "DROP MATERIALIZED VIEW IF EXISTS iso_view";
     private static final String READ_VIEW = "SELECT 1 FROM iso_view LIMIT 1";
@@ -23,7 +24,12 @@ public final class Scenarios {
     private Scenarios() {}
 
     public static List<Scenario> listScenarios() {
-        return Stream.of(listQueryScenarios(), listFeedScenarios(), listViewScenarios(), listWriteScenarios())
+        return Stream.of(
+                        listQueryScenarios(),
+                        listFeedScenarios(),
+                        listViewScenarios(),
+                        listWriteScenarios(),
+                        listSchemaScenarios())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -126,7 +132,72 @@ public final class Scenarios {
                         .withSetup(CREATE_VIEW
                                 + "SELECT f.id, d.category FROM iso_facts f JOIN iso_small d ON f.flag = d.id")
                         .withCleanup(DROP_VIEW),
-                Scenario.of("growing_update", 1, "UPDATE iso_documents SET note = repeat(id::text, 20000)", DOCUMENTS));
+                Scenario.of(
+                                "rank_update",
+                                1,
+                                number -> number == 0 ? "UPDATE iso_large SET note = '' WHERE id = 999999" : READ_VIEW,
+                                LARGE)
+                        .withSetup(CREATE_VIEW + "SELECT id, rank() OVER (ORDER BY note) FROM iso_large")
+                        .withCleanup(DROP_VIEW),
+                Scenario.of("growing_update", 1, "UPDATE iso_documents SET note = repeat(id::text, 20000)", DOCUMENTS),
+                Scenario.of(
+                                "like_update",
+                                1,
+                                number ->
+                                        "UPDATE iso_large SET flag = 0 WHERE note || repeat('a', %d) LIKE '%%a_a_a_a_a_b%%'"
+                                                .formatted(10 << number % 4),
+                                LARGE)
+                        .withTiming(Duration.ZERO, 4),
+                Scenario.of(
+                                "quadratic_views",
+                                1,
+                                number -> number == 0 ? "UPDATE iso_documents SET flag = 1" : "SELECT 1",
+                                DOCUMENTS)
+                        .withSetup(
+                                joinTerms(
+                                        7,
+                                        ";",
+                                        "CREATE MATERIALIZED VIEW iso_q%1$d AS SELECT count(*) FROM iso_documents a JOIN iso_documents b ON a.id * b.id = %1$d + a.category WHERE a.flag = 1 AND b.flag = 1"))
+                        .withCleanup(joinTerms(7, ";", "DROP MATERIALIZED VIEW iso_q%d")));
+    }
+
+    private static List<Scenario> listSchemaScenarios() {
+        String replaceView = "CREATE OR REPLACE MATERIALIZED VIEW iso_view AS ";
+        return List.of(
+                Scenario.of(
+                        "alter_table",
+                        1,
+                        number -> List.of(
+                                        "ALTER TABLE iso_huge ADD extra bigint NOT NULL DEFAULT 1",
+                                        "ALTER TABLE iso_huge RENAME extra TO other",
+                                        "ALTER TABLE iso_huge DROP other")
+                                .get(number % 3),
+                        HUGE),
+                Scenario.of(
+                                "replace_aggregate",
+                                1,
+                                (replaceView + "SELECT category, sum(id + %d) FROM iso_huge GROUP BY category")
+                                        ::formatted,
+                                HUGE)
+                        .withTiming(Duration.ZERO, 6)
+                        .withCleanup(DROP_VIEW),
+                Scenario.of(
+                                "create_table_as",
+                                1,
+                                number -> number == 0
+                                        ? "CREATE TABLE iso_copy AS SELECT id, category, note FROM iso_huge"
+                                        : "SELECT 1 FROM iso_copy LIMIT 1",
+                                HUGE)
+                        .withTiming(Duration.ZERO, 12)
+                        .withCleanup("DROP TABLE IF EXISTS iso_copy"),
+                Scenario.of(
+                                "replace_large_view",
+                                1,
+                                (replaceView + "SELECT id, category, note FROM iso_large WHERE category <> %d")
+                                        ::formatted,
+                                LARGE)
+                        .withTiming(Duration.ZERO, 2)
+                        .withCleanup(DROP_VIEW));
     }
 
     private static Scenario createViewScenario(String name, String query) {

@@ -1,6 +1,10 @@
 package dev.lockstep.benchmarks.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.memory.MemoryBudget;
@@ -9,7 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Times the checkpoints of the treasury workload at its peak rate, and their restore in a new process.
  *
  * <pre>
- * write DIRECTORY SCALE SHARD_COUNT INCREMENT_COUNT
+ * write DIRECTORY SCALE SHARD_COUNT INCREMENT_COUNT [POSTING_RETENTION_SECONDS]
  * restore DIRECTORY
  * </pre>
  */
@@ -81,15 +89,22 @@ public final class CheckpointBenchmark {
         CheckpointDirectory directory = new CheckpointDirectory(Files.createDirectories(Path.of(arguments[1])));
         if (arguments[0].equals("write")) {
             new CheckpointBenchmark(directory, Integer.parseInt(arguments[3]))
-                    .writeCheckpoints(Double.parseDouble(arguments[2]), Integer.parseInt(arguments[4]));
+                    .writeCheckpoints(
+                            Double.parseDouble(arguments[2]),
+                            Integer.parseInt(arguments[4]),
+                            arguments.length > 5
+                                    ? "ALTER TABLE postings SET (retention = '%d seconds', retention_column = booked_at);"
+                                            .formatted(Integer.parseInt(arguments[5]))
+                                    : "");
         } else {
             directory.restoreShards(MemoryBudget.createUnlimited());
         }
     }
 
-    private void writeCheckpoints(double scale, int incrementCount) {
+    private void writeCheckpoints(double scale, int incrementCount, String extraDdl) {
         int rate = (int) (PEAK_RATE_AT_SCALE_1 * scale);
-        try (TreasuryEngine engine = TreasuryEngine.load(scale, shardCount, rate, STEP_MILLIS)) {
+        try (TreasuryEngine engine = TreasuryEngine.load(
+                scale, ShardConfiguration.of(0, shardCount).withPartSource(directory), rate, STEP_MILLIS, extraDdl)) {
             List<ShardCheckpoints> shards =
                     engine.getShards().stream().map(ShardCheckpoints::new).toList();
             for (int index = 0; index <= incrementCount; index++) {
@@ -112,20 +127,46 @@ public final class CheckpointBenchmark {
         Histogram sliceNanos = new Histogram(3);
         for (int index = 0; index < shardCount; index++) {
             ShardCheckpoints shard = shards.get(index);
+            CheckpointManifest previous = shard.manifest;
             shard.manifest = writers.get(index).finish(shard.locators);
             directory.writeManifest(shard.manifest);
-            shard.shard.confirmCheckpoint(shard.manifest.timestamp());
+            shard.shard.confirmCheckpoint(shard.manifest);
+            if (previous != null) {
+                directory.deleteParts(previous, shard.manifest);
+            }
             sliceNanos.add(shard.sliceNanos);
         }
         while (stepNanos.getTotalCount() < stepCount) {
             stepNanos.recordValue(engine.runStep());
         }
         System.out.printf(
-                "checkpoint: %d MB in %.2f thread-seconds; slices %s; steps %s; state %d MB%n",
+                "checkpoint: %d MB in %.2f thread-seconds; slices %s; steps %s; state %d MB, stored %d MB%n",
                 shards.stream().mapToLong(shard -> shard.sizeBytes).sum() >> 20,
                 sliceNanos.getMean() * (double) sliceNanos.getTotalCount() / 1e9,
                 Durations.formatPercentiles(sliceNanos),
                 Durations.formatPercentiles(stepNanos),
-                TreasuryEngine.getStateBytes(engine.getShards()) >> 20);
+                TreasuryEngine.getStateBytes(engine.getShards()) >> 20,
+                shards.stream()
+                                .flatMap(shard -> requireNonNull(shard.manifest).getParts().stream())
+                                .mapToLong(CheckpointManifest.Part::sizeBytes)
+                                .sum()
+                        >> 20);
+        printLargestTables(shards);
+    }
+
+    private static void printLargestTables(List<ShardCheckpoints> shards) {
+        Map<String, Long> bytesByName = new TreeMap<>();
+        for (ShardCheckpoints shard : shards) {
+            CheckpointManifest manifest = requireNonNull(shard.manifest);
+            Stream.concat(
+                            manifest.tables().stream().map(CheckpointManifest.Table::name),
+                            manifest.logs().stream().map(CheckpointManifest.Log::name))
+                    .forEach(name -> manifest.selectState(Set.of(name)).getParts().stream()
+                            .filter(part -> part.timestamp() == manifest.timestamp()
+                                    && !manifest.rowParts().contains(part))
+                            .forEach(part -> bytesByName.merge(name, (long) part.sizeBytes(), Long::sum)));
+        }
+        bytesByName.replaceAll((_, sizeBytes) -> sizeBytes >> 20);
+        System.out.println("  MB by table: " + Maps.filterValues(bytesByName, megabytes -> megabytes > 1));
     }
 }

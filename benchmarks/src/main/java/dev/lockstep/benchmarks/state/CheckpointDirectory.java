@@ -1,22 +1,30 @@
 package dev.lockstep.benchmarks.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.checkpoint.PartSource;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Checkpoints as files, in place of the log nodes. Thread-safe. */
-final class CheckpointDirectory {
+final class CheckpointDirectory implements PartSource {
     private final Path directory;
     private final AtomicInteger partCount = new AtomicInteger();
 
@@ -31,6 +39,30 @@ final class CheckpointDirectory {
         return Ints.toByteArray(partIndex);
     }
 
+    @Override
+    public long getMinOffloadBytes() {
+        return DEFAULT_MIN_OFFLOAD_BYTES;
+    }
+
+    @Override
+    public Read startRead(Part part, int offset, int length, Predicate<byte[]> isValid) {
+        byte[] bytes = new byte[length];
+        try (FileChannel input = FileChannel.open(directory.resolve("part-" + Ints.fromByteArray(part.locator())))) {
+            input.read(ByteBuffer.wrap(bytes), offset);
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+        checkState(isValid.test(bytes), "a part has a wrong checksum at offset=%s", offset);
+        return () -> bytes;
+    }
+
+    /** Deletes the parts of {@code previous} that {@code next} no longer has. */
+    void deleteParts(CheckpointManifest previous, CheckpointManifest next) {
+        for (ByteBuffer key : Sets.difference(previous.collectPartKeys(), next.collectPartKeys())) {
+            checkState(directory.resolve("part-" + key.getInt(0)).toFile().delete(), "cannot delete a part");
+        }
+    }
+
     void writeManifest(CheckpointManifest manifest) {
         writeFile("manifest-" + manifest.range().index(), manifest.encode());
     }
@@ -41,7 +73,8 @@ final class CheckpointDirectory {
         int shardCount = readManifest(0).range().count();
         List<CompletableFuture<Shard>> futures = IntStream.range(0, shardCount)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
-                        () -> restoreShard(ShardConfiguration.of(index, shardCount, budget)),
+                        () -> restoreShard(
+                                ShardConfiguration.of(index, shardCount, budget).withPartSource(this)),
                         Thread.ofPlatform()::start))
                 .toList();
         List<Shard> shards = futures.stream().map(CompletableFuture::join).toList();

@@ -6,6 +6,7 @@ import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.benchmarks.workload.WorkloadCatalog;
 import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.Iterator;
 import java.util.List;
@@ -27,12 +28,17 @@ final class TreasuryEngine implements AutoCloseable {
                 .iterator();
     }
 
-    /** Creates the views and loads the initial data. */
-    static TreasuryEngine load(double scale, int shardCount, int rate, int stepMillis) {
+    /** Creates the tables, runs {@code extraDdl}, creates the views and loads the initial data. */
+    static TreasuryEngine load(
+            double scale, ShardConfiguration configuration, int rate, int stepMillis, String extraDdl) {
         long startNanos = System.nanoTime();
         Workload workload = new TreasuryWorkload(scale, 1);
-        LocalEngine engine = new LocalEngine(shardCount, true);
-        engine.step(START_TIMESTAMP, List.of(), WorkloadCatalog.create(Catalog.EMPTY, workload, Set.of()));
+        LocalEngine engine = new LocalEngine(configuration, true);
+        engine.step(
+                START_TIMESTAMP,
+                List.of(),
+                WorkloadCatalog.create(
+                        Catalog.EMPTY, workload.getSchemaSql() + extraDdl + workload.getViewsSql(), Set.of()));
         createInput(engine, workload).generateLoad(START_TIMESTAMP, step -> runStep(engine, step));
         System.out.printf(
                 "load: %.1f s, state %d MB%n",

@@ -21,8 +21,13 @@ public final class WorkloadCatalog {
 
     /** Returns {@code base} with the workload's tables and views, and their physical plan. */
     public static Catalog create(Catalog base, Workload workload, Set<Rule> disabledRules) {
+        return create(base, workload.getSchemaSql() + "\n" + workload.getViewsSql(), disabledRules);
+    }
+
+    /** Returns {@code base} with the definitions of {@code sql}, and their physical plan. */
+    public static Catalog create(Catalog base, String sql, Set<Rule> disabledRules) {
         Catalog catalog = base;
-        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql() + "\n" + workload.getViewsSql())) {
+        for (ParsedStatement parsed : SqlParser.parse(sql)) {
             catalog = applyDefinition(catalog, parsed);
         }
         Set<Rule> rules = Sets.complementOf(disabledRules, Rule.class);

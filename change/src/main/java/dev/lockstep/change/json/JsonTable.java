@@ -16,6 +16,7 @@ import dev.lockstep.expression.text.TextInput;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** Converts the JSON values of one table's columns and puts them into a {@link ChangeDraft}. */
 final class JsonTable {
@@ -25,6 +26,7 @@ final class JsonTable {
 
     private final TableDefinition table;
 
+    private final ToIntFunction<String> unknownColumnResolver;
     private final ValuePool pool;
     private final DataType[] types;
     private final Map<String, Integer> indexesByName = new HashMap<>();
@@ -35,9 +37,10 @@ final class JsonTable {
         this.table = target.definition();
 
         this.draft = new ChangeDraft(table, target::defaults, builder);
+        this.unknownColumnResolver = target.unknownColumnResolver();
         this.pool = builder.getPool();
         this.types = table.columns().stream().map(Column::type).toArray(DataType[]::new);
-        for (int index = 0; index < types.length; index++) {
+        for (int index : table.listVisibleColumns()) {
             indexesByName.put(table.columns().get(index).name().intern(), index);
         }
     }
@@ -51,7 +54,7 @@ final class JsonTable {
     int getColumnIndex(String name) {
         Integer index = indexesByName.get(name);
         index = index != null ? index : indexesByName.get(name.toLowerCase(Locale.ROOT));
-        return index != null ? index : table.getColumnIndex(name);
+        return index != null ? index : unknownColumnResolver.applyAsInt(name);
     }
 
     /** Puts the scalar with this token type and text. */

@@ -9,6 +9,7 @@ import dev.lockstep.server.RoleSettings;
 import dev.lockstep.server.Secrets;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.Address;
+import dev.lockstep.worker.StorageOptions;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.io.IOException;
@@ -43,6 +44,14 @@ final class RoleOptions {
             description = "Worker: growing writes are refused with this much on disk. Default: 90%% of the free space.")
     private @Nullable Long spillLimitBytes;
 
+    @Option(
+            names = "--cache-limit",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description =
+                    "Worker: the most disk space for copies of checkpoint parts. Default: half of the free space.")
+    private @Nullable Long cacheLimitBytes;
+
     @Option(names = "--spare", description = "Worker: only replace failed workers.")
     private boolean isSpare;
 
@@ -67,7 +76,7 @@ final class RoleOptions {
     @Option(
             names = "--checkpoint-interval",
             paramLabel = "DURATION",
-            description = "Sequencer: the time between checkpoints.")
+            description = "Sequencer: the longest time between checkpoints. Load shortens it.")
     private @Nullable Duration checkpointInterval;
 
     @Option(names = "--replace", paramLabel = "HOST:PORT", description = "Sequencer: take over from this dead member.")
@@ -79,6 +88,9 @@ final class RoleOptions {
             showDefaultValue = Visibility.NEVER,
             description = "Sequencer: start from a log that ends at TIMESTAMP, although later transactions existed.")
     private long discardAfterTimestamp;
+
+    @Option(names = "--await-restore", description = "Sequencer: a new cluster waits for 'lockstep restore'.")
+    private boolean awaitsRestore;
 
     @Option(names = "--sql-port", paramLabel = "PORT", description = "Gateway: the PostgreSQL protocol.")
     private int sqlPort = 7432;
@@ -118,6 +130,10 @@ final class RoleOptions {
                         spillLimitBytes != null ? spillLimitBytes : Long.MAX_VALUE,
                         Files.createDirectories(dataDirectory));
                 yield new RoleSettings.Worker(WorkerConfiguration.createDefault(getThreadCount(), budget)
+                        .withStorage(
+                                cacheLimitBytes == null
+                                        ? StorageOptions.DEFAULT
+                                        : StorageOptions.DEFAULT.withCacheLimitBytes(cacheLimitBytes))
                         .withSpare(isSpare));
             }
             case GATEWAY ->
@@ -142,7 +158,8 @@ final class RoleOptions {
         return new RoleSettings.Sequencer(
                 timestampInterval == null ? sequencer : sequencer.withTimestampInterval(timestampInterval),
                 checkpointInterval == null ? coordinator : coordinator.withCheckpointInterval(checkpointInterval),
-                discardAfterTimestamp);
+                discardAfterTimestamp,
+                awaitsRestore);
     }
 
     private int getThreadCount() {

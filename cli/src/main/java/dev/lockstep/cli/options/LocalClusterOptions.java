@@ -40,11 +40,17 @@ public final class LocalClusterOptions {
     }
 
     public void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+        launchNodes(cluster, Map.of()).waitUntilServing();
+    }
+
+    public LocalCluster.Startup launchNodes(LocalCluster cluster, Map<String, String> extraOptions)
+            throws IOException, InterruptedException {
+        nodeOptions.putAll(extraOptions);
         Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
         counts.compute(NodeRole.WORKER, (_, _) -> workerCount);
         counts.compute(NodeRole.GATEWAY, (_, _) -> gatewayCount);
         counts.compute(NodeRole.LOG, (_, _) -> logNodeCount);
         counts.compute(NodeRole.SEQUENCER, (_, _) -> sequencerCount);
-        cluster.start(getLauncher(), counts, nodeOptions);
+        return cluster.launchNodes(getLauncher(), counts, nodeOptions);
     }
 }

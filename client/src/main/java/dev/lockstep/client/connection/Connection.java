@@ -25,6 +25,13 @@ public final class Connection {
     /** Above a sequencer election, during which every gateway stalls alike. */
     private static final long STALL_TIMEOUT_MILLIS = 1000;
 
+    /** What a connection carries, which decides how soon it fails over. */
+    public enum Kind {
+        REQUESTS,
+        UNMERGED_FEED,
+        MERGED_FEED
+    }
+
     /** The protocol that runs on the connection. */
     public interface Handler {
         /** Called after each successful authentication; the gateway knows nothing of earlier connections. */
@@ -44,6 +51,10 @@ public final class Connection {
             return STALL_TIMEOUT_MILLIS;
         }
 
+        default Kind getKind() {
+            return Kind.REQUESTS;
+        }
+
         /** Returns whether leaving a responsive gateway loses nothing that cannot be repeated. */
         default boolean isRepeatable() {
             return true;
@@ -53,7 +64,7 @@ public final class Connection {
     private final Connector connector;
     private final EventLoop eventLoop;
     private final Handler handler;
-    private final FailureDetector detector = new FailureDetector();
+    private final FailureDetector detector;
     private @Nullable Attempt attempt;
     private boolean isReading = true;
     private boolean isClosed;
@@ -62,6 +73,7 @@ public final class Connection {
         this.connector = connector;
         this.eventLoop = eventLoop;
         this.handler = handler;
+        this.detector = new FailureDetector(handler.getKind() == Kind.UNMERGED_FEED);
     }
 
     public static LockstepException createUnexpectedMessageError(Message message) {
@@ -73,7 +85,7 @@ public final class Connection {
 
     /** Starts connecting, or throws if the client is closed. Thread-safe. */
     public void start() {
-        connector.addConnection(this, () -> eventLoop.execute(this::open));
+        connector.addConnection(this, () -> eventLoop.execute(() -> open(false)));
     }
 
     /** Closes the connection because the client is closed. Thread-safe. */
@@ -84,8 +96,14 @@ public final class Connection {
         });
     }
 
-    private void open() {
-        if (!isClosed) {
+    private void open(boolean toleratesDelay) {
+        connector.getHandshakes().startHandshake(toleratesDelay, () -> eventLoop.execute(this::startAttempt));
+    }
+
+    private void startAttempt() {
+        if (isClosed) {
+            connector.getHandshakes().finishHandshake();
+        } else {
             Attempt next = new Attempt(connector.selectGateway());
             attempt = next;
             next.connect();
@@ -126,7 +144,7 @@ public final class Connection {
     private void scheduleAttempt() {
         long delayMillis = detector.drawBackoffMillis(connector.getGatewayCount());
         if (!eventLoop.isShuttingDown()) {
-            eventLoop.schedule(this::open, delayMillis, TimeUnit.MILLISECONDS);
+            eventLoop.schedule(() -> open(handler.getKind() == Kind.MERGED_FEED), delayMillis, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -197,6 +215,8 @@ public final class Connection {
             connector.getHistory().recordPosition(position);
             if (authentication != null) {
                 authentication = null;
+                connector.getHandshakes().finishHandshake();
+                connector.recordSuccess(gateway);
                 setReading(isReading);
                 handler.handleOpen();
             }
@@ -258,6 +278,9 @@ public final class Connection {
         }
 
         void abandon() {
+            if (authentication != null) {
+                connector.getHandshakes().finishHandshake();
+            }
             attempt = null;
             requireNonNull(channel).close();
         }

@@ -42,6 +42,11 @@ public final class Connector implements AutoCloseable {
     private final Map<InetSocketAddress, Long> failureNanosByGateway = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final SeenHistory history = new SeenHistory();
+    private final HandshakeQueue handshakes = new HandshakeQueue();
+
+    /** For each gateway that has failed and not accepted a connection since, when one last failed or began. */
+    private final Map<InetSocketAddress, Long> probeNanosByGateway = new ConcurrentHashMap<>();
+
     private boolean isClosed;
 
     public Connector(
@@ -64,6 +69,10 @@ public final class Connector implements AutoCloseable {
         return history;
     }
 
+    HandshakeQueue getHandshakes() {
+        return handshakes;
+    }
+
     int getGatewayCount() {
         return gateways.size();
     }
@@ -72,20 +81,27 @@ public final class Connector implements AutoCloseable {
         return scramClient.new Exchange();
     }
 
-    /** Returns the next gateway in rotation without a recent failure, or else the one that failed longest ago. */
+    /**
+     * Returns the next gateway in rotation without a recent failure, or else the one that failed longest ago. Only one
+     * connection at a time tries a gateway that has failed.
+     */
     InetSocketAddress selectGateway() {
         int startIndex = Math.floorMod(nextGatewayIndex.getAndIncrement(), gateways.size());
         long nowNanos = System.nanoTime();
+        probeNanosByGateway.values().removeIf(probeNanos -> nowNanos - probeNanos > 2 * SUSPICION_NANOS);
         InetSocketAddress best = gateways.get(startIndex);
         long bestAgeNanos = -1;
         for (int offset = 0; offset < gateways.size(); offset++) {
             InetSocketAddress gateway = gateways.get((startIndex + offset) % gateways.size());
-            long ageNanos = getFailureAgeNanos(gateway, nowNanos);
+            long ageNanos = Math.min(
+                    getAgeNanos(failureNanosByGateway.get(gateway), nowNanos),
+                    getAgeNanos(probeNanosByGateway.get(gateway), nowNanos));
             if (ageNanos > bestAgeNanos) {
                 best = gateway;
                 bestAgeNanos = ageNanos;
             }
         }
+        probeNanosByGateway.replace(best, nowNanos);
         return best;
     }
 
@@ -93,21 +109,26 @@ public final class Connector implements AutoCloseable {
     boolean hasAlternative(InetSocketAddress current) {
         long nowNanos = System.nanoTime();
         for (InetSocketAddress gateway : gateways) {
-            if (!gateway.equals(current) && getFailureAgeNanos(gateway, nowNanos) == SUSPICION_NANOS) {
+            if (!gateway.equals(current)
+                    && getAgeNanos(failureNanosByGateway.get(gateway), nowNanos) == SUSPICION_NANOS) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Returns the time since the gateway's last failure, up to {@link #SUSPICION_NANOS}. */
-    private long getFailureAgeNanos(InetSocketAddress gateway, long nowNanos) {
-        Long failureNanos = failureNanosByGateway.get(gateway);
-        return failureNanos == null ? SUSPICION_NANOS : Math.min(SUSPICION_NANOS, nowNanos - failureNanos);
+    /** Returns the time since an event, up to {@link #SUSPICION_NANOS}. */
+    private static long getAgeNanos(@Nullable Long eventNanos, long nowNanos) {
+        return eventNanos == null ? SUSPICION_NANOS : Math.clamp(nowNanos - eventNanos, 0, SUSPICION_NANOS);
+    }
+
+    void recordSuccess(InetSocketAddress gateway) {
+        probeNanosByGateway.remove(gateway);
     }
 
     void recordFailure(InetSocketAddress gateway) {
         failureNanosByGateway.put(gateway, System.nanoTime());
+        probeNanosByGateway.put(gateway, System.nanoTime());
     }
 
     ChannelFuture openChannel(InetSocketAddress gateway, EventLoop eventLoop, ChannelHandler handler) {
@@ -150,6 +171,7 @@ public final class Connector implements AutoCloseable {
     public void close() {
         synchronized (this) {
             isClosed = true;
+            handshakes.discardWaiting();
             connections.forEach(Connection::shutDown);
             connections.clear();
         }

@@ -12,16 +12,24 @@ final class FailureDetector {
     /** Above the longest gap between a gateway's heartbeats. */
     private static final long MIN_SILENCE_TIMEOUT_MILLIS = 550;
 
+    /** The same for a feed of every timestamp, which has more frequent heartbeats. */
+    private static final long UNMERGED_FEED_TIMEOUT_MILLIS = 350;
+
     private static final int MAX_DOUBLING_COUNT = 5;
     private static final long BASE_BACKOFF_MILLIS = 25;
     private static final long STABLE_MILLIS = 5000;
     /** A long gap is forgotten at this fraction of the passing time. */
     private static final int GAP_DECAY_DIVISOR = 50;
 
+    private final long minTimeoutMillis;
     private int failureCount;
     private long connectedMillis;
     private long silenceMillis;
     private long longestGapMillis;
+
+    FailureDetector(boolean isUnmergedFeed) {
+        minTimeoutMillis = isUnmergedFeed ? UNMERGED_FEED_TIMEOUT_MILLIS : MIN_SILENCE_TIMEOUT_MILLIS;
+    }
 
     long getSilenceMillis() {
         return silenceMillis;
@@ -53,7 +61,12 @@ final class FailureDetector {
     boolean isSilent(boolean canFailOver) {
         return silenceMillis
                 > (canFailOver
-                        ? Math.max(scaleByFailures(MIN_SILENCE_TIMEOUT_MILLIS), longestGapMillis * 3 / 2)
+                        ? Math.max(
+                                scaleByFailures(
+                                        connectedMillis < STABLE_MILLIS
+                                                ? MIN_SILENCE_TIMEOUT_MILLIS
+                                                : minTimeoutMillis),
+                                longestGapMillis * 3 / 2)
                         : MIN_SILENCE_TIMEOUT_MILLIS << MAX_DOUBLING_COUNT);
     }
 

@@ -116,7 +116,11 @@ public sealed interface Message {
     record Refusal(ErrorCode code, String message, boolean coversEarlierConnections) implements Message {}
 
     record Subscribe(
-            List<ViewFilter> views, @Nullable Long afterTimestamp, long minIntervalMillis, boolean isCursorResumable)
+            List<ViewFilter> views,
+            @Nullable Long afterTimestamp,
+            long minIntervalMillis,
+            boolean isCursorResumable,
+            long afterFingerprint)
             implements Message {}
 
     /** Gateway: accepts a subscription with the columns of each view. */
@@ -129,13 +133,14 @@ public sealed interface Message {
             boolean isComplete,
             boolean isResumable,
             List<EncodedRows> parts,
-            List<ViewFailure> errors)
+            List<ViewFailure> errors,
+            long fingerprint)
             implements Message {}
 
     /** A view and an optional SQL predicate on its columns. */
     record ViewFilter(String viewName, @Nullable String predicate) {}
 
-    /** Rows of the result or view at index, as {@link ColumnCodec#encodeBatch} writes them. */
+    /** Rows of the result at index, as {@link ColumnCodec#encodeBatch} writes them; or of that view, as a delta. */
     record EncodedRows(int index, int rowCount, byte[] bytes) {}
 
     record ViewFailure(int viewIndex, ErrorCode code, String message) {}

@@ -264,7 +264,8 @@ public final class MessageCodec {
                                 .writeNullable(view.predicate(), MessageCodec::writeString))
                 .writeNullable(subscribe.afterTimestamp(), MessageCodec::writeLong)
                 .writeVarint(subscribe.minIntervalMillis())
-                .writeBoolean(subscribe.isCursorResumable());
+                .writeBoolean(subscribe.isCursorResumable())
+                .writeLong(subscribe.afterFingerprint());
     }
 
     private static Subscribe readSubscribe(ByteReader reader) {
@@ -272,7 +273,8 @@ public final class MessageCodec {
                 reader.readList(in -> new ViewFilter(in.readString(), in.readNullable(ByteReader::readString))),
                 reader.readNullable(ByteReader::readVarint),
                 reader.readVarint(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.readLong());
     }
 
     private static void writeFeedPage(FeedPage page, ByteWriter writer) {
@@ -285,7 +287,8 @@ public final class MessageCodec {
                         page.errors(),
                         (error, out) -> out.writeVarint(error.viewIndex())
                                 .writeVarint(error.code().getId())
-                                .writeString(error.message()));
+                                .writeString(error.message()))
+                .writeLong(page.fingerprint());
     }
 
     private static FeedPage readFeedPage(ByteReader reader) {
@@ -295,8 +298,9 @@ public final class MessageCodec {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readList(MessageCodec::readRows),
-                reader.readList(in -> new ViewFailure(
-                        in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())));
+                reader.readList(in ->
+                        new ViewFailure(in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())),
+                reader.readLong());
     }
 
     private static void writeRows(EncodedRows rows, ByteWriter writer) {

@@ -2,8 +2,8 @@ package dev.lockstep.client.protocol;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,25 +13,39 @@ import java.util.concurrent.TimeUnit;
 public final class Ticker {
     public static final int TICK_MILLIS = 50;
 
-    private static final ThreadLocal<Set<Runnable>> LISTENERS = new ThreadLocal<>();
+    private static final ThreadLocal<List<Listener>> LISTENERS = new ThreadLocal<>();
+
+    private record Listener(Channel channel, Runnable action) {
+        /** Runs the action, and returns whether the channel is still on this event loop. */
+        boolean handleTick() {
+            if (!channel.isOpen()) {
+                return false;
+            }
+            EventLoop eventLoop = channel.eventLoop();
+            if (eventLoop.inEventLoop()) {
+                action.run();
+                return true;
+            }
+            if (!eventLoop.isShuttingDown()) {
+                eventLoop.execute(() -> addListener(channel, action));
+            }
+            return false;
+        }
+    }
 
     private Ticker() {}
 
-    /** Runs listener at every tick until channel closes. Call it on the channel's event loop. */
-    public static void addListener(Channel channel, Runnable listener) {
-        Set<Runnable> listeners = getListeners(channel.eventLoop());
-        listeners.add(listener);
-        // Removal is a task of its own, because a listener may close its channel during the iteration.
-        channel.closeFuture().addListener(_ -> channel.eventLoop().execute(() -> listeners.remove(listener)));
+    /** Runs action on the channel's current event loop at every tick, until it closes. Call it on that loop. */
+    public static void addListener(Channel channel, Runnable action) {
+        if (LISTENERS.get() == null) {
+            LISTENERS.set(new ArrayList<>());
+            channel.eventLoop()
+                    .scheduleWithFixedDelay(Ticker::runListeners, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        LISTENERS.get().add(new Listener(channel, action));
     }
 
-    private static Set<Runnable> getListeners(EventLoop eventLoop) {
-        if (LISTENERS.get() == null) {
-            Set<Runnable> listeners = new LinkedHashSet<>();
-            LISTENERS.set(listeners);
-            eventLoop.scheduleWithFixedDelay(
-                    () -> listeners.forEach(Runnable::run), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        }
-        return LISTENERS.get();
+    private static void runListeners() {
+        LISTENERS.get().removeIf(listener -> !listener.handleTick());
     }
 }

@@ -25,6 +25,7 @@ public final class FeedProtocol {
     /** False while the cursor is the one that the application supplied. */
     private boolean isCursorResumable;
 
+    private long fingerprint;
     private volatile @Nullable Long cursor;
 
     /** @param eventHandler returns whether it has handled an event, which advances the cursor */
@@ -32,6 +33,7 @@ public final class FeedProtocol {
         this.request = request;
         this.eventHandler = eventHandler;
         this.cursor = request.afterTimestamp();
+        this.fingerprint = request.afterFingerprint();
     }
 
     /** Returns the timestamp after which the next connection resumes, or null for a snapshot. Thread-safe. */
@@ -45,7 +47,7 @@ public final class FeedProtocol {
         List<Message.ViewFilter> views = request.viewNames().stream()
                 .map(name -> new Message.ViewFilter(name, request.filters().get(name)))
                 .toList();
-        return new Message.Subscribe(views, cursor, request.minInterval().toMillis(), isCursorResumable);
+        return new Message.Subscribe(views, cursor, request.minInterval().toMillis(), isCursorResumable, fingerprint);
     }
 
     /** Handles a gateway's message. An exception must end the connection. */
@@ -73,13 +75,20 @@ public final class FeedProtocol {
         List<Message.EncodedRows> parts = List.copyOf(pendingParts);
         pendingParts.clear();
         return new Message.FeedPage(
-                page.timestamp(), page.isSnapshot(), true, page.isResumable(), parts, page.errors());
+                page.timestamp(),
+                page.isSnapshot(),
+                true,
+                page.isResumable(),
+                parts,
+                page.errors(),
+                page.fingerprint());
     }
 
     private void deliverEvent(Message.FeedPage page) {
         if (eventHandler.test(new ChangeEvent(request.viewNames(), schemas, page))) {
             cursor = page.isResumable() ? page.timestamp() : null;
             isCursorResumable = page.isResumable();
+            fingerprint = page.fingerprint();
         }
     }
 }

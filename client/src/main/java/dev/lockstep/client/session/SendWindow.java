@@ -21,7 +21,7 @@ final class SendWindow {
     private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
     private static final long MAX_MERGED_BYTES = 96 << 10;
     private static final int UNSPACED_COUNT = 4;
-    private static final long SPACING_NANOS_PER_SEGMENT = 4_000_000;
+    private static final long SPACING_NANOS_PER_SEGMENT = 2_000_000;
 
     /** Whole transactions in one segment, or one transaction in several chunks. */
     static final class Submission {
@@ -94,7 +94,7 @@ final class SendWindow {
 
     /**
      * Returns how long to wait after a send, so that small segments are merged. The spacing grows with the segments in
-     * flight, which makes it a root of the acknowledgment latency: 5 ms at 25 ms, and 33 ms at 400 ms.
+     * flight, which makes it a root of the acknowledgment latency: 4 ms at 25 ms, and 25 ms at 400 ms.
      */
     long getSpacingNanos() {
         long waitingBytes = 0;

@@ -41,7 +41,11 @@ class MessageCodecTest {
             new Message.Rollback(),
             new Message.Acknowledgment(1, 2, 3),
             new Message.Subscribe(
-                    List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")), 11L, 250, true),
+                    List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")),
+                    11L,
+                    250,
+                    true,
+                    77),
             new Message.FeedStart(List.of(COLUMNS)),
             new Message.FeedPage(
                     12,
@@ -49,7 +53,8 @@ class MessageCodecTest {
                     false,
                     true,
                     List.of(ROWS),
-                    List.of(new Message.ViewFailure(0, ErrorCode.DIVISION_BY_ZERO, "zero"))));
+                    List.of(new Message.ViewFailure(0, ErrorCode.DIVISION_BY_ZERO, "zero")),
+                    78));
 
     private static byte[] encodeMessage(Message message) {
         ByteWriter writer = new ByteWriter();

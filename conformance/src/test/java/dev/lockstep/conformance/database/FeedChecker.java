@@ -1,7 +1,12 @@
 package dev.lockstep.conformance.database;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
 import dev.lockstep.conformance.database.QueryResult.Succeeded;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
@@ -21,11 +26,27 @@ final class FeedChecker {
     private final Map<Integer, Multiset<List<String>>> previousRows = new HashMap<>();
 
     void recordStep(List<StepOutput> outputs) {
+        checkConsolidated(outputs);
         for (StepOutput output : outputs) {
             output.deltas()
                     .forEach(delta -> pendingDeltas
                             .computeIfAbsent(delta.viewId(), _ -> new ArrayList<>())
                             .add(delta));
+        }
+    }
+
+    private static void checkConsolidated(List<StepOutput> outputs) {
+        ValuePool pool = new ValuePool();
+        SetMultimap<Integer, List<Long>> rowsByViewId = HashMultimap.create();
+        for (ViewDelta delta :
+                outputs.stream().flatMap(output -> output.deltas().stream()).toList()) {
+            Batch rows = delta.decodeRows(pool);
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                checkState(
+                        rowsByViewId.put(delta.viewId(), Longs.asList(rows.copyRow(row))),
+                        "the delta of viewId=%s repeats a row",
+                        delta.viewId());
+            }
         }
     }
 

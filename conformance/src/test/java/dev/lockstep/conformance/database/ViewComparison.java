@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -85,6 +86,15 @@ public final class ViewComparison implements AutoCloseable {
         postgres.execute(formatDefinitions("VIEW", queriesByName));
         lockstep.execute(formatDefinitions("MATERIALIZED VIEW", queriesByName));
         queriesByViewName.putAll(queriesByName);
+    }
+
+    /** Replaces the query of a view of {@link #createViews}. */
+    public void replaceView(String name, UnaryOperator<String> queryRewriter) {
+        String query = queryRewriter.apply(queriesByViewName.get(name));
+
+        lockstep.execute(formatDefinitions("OR REPLACE MATERIALIZED VIEW", Map.of(name, query)));
+        postgres.execute(formatDefinitions("OR REPLACE VIEW", Map.of(name, query)));
+        queriesByViewName.put(name, query);
     }
 
     private static String formatDefinitions(String kind, Map<String, String> queriesByName) {

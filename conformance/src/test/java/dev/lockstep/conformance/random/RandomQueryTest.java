@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,12 +15,23 @@ class RandomQueryTest {
     private static final long FIRST_SEED = Long.getLong("lockstep.random.seed", 1);
 
     @ParameterizedTest
-    @ValueSource(strings = {"general", "star"})
+    @ValueSource(strings = {"general", "star", "range"})
     void agreesWithPostgresAtEveryTimestamp(String workloadName) {
+        runScenarios(workloadName, QUERY_COUNT, RandomScenario::run);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"general", "star"})
+    void agreesWithPostgresThroughSchemaChanges(String workloadName) {
+        runScenarios(workloadName, QUERY_COUNT * 3 / 10, RandomScenario::runWithSchemaChanges);
+    }
+
+    private static void runScenarios(
+            String workloadName, int queryCount, Function<RandomScenario, RandomScenario.Outcome> runner) {
         List<RandomScenario.Outcome> outcomes = LongStream.range(
-                        FIRST_SEED, FIRST_SEED + QUERY_COUNT / RandomScenario.QUERY_COUNT)
+                        FIRST_SEED, FIRST_SEED + queryCount / RandomScenario.QUERY_COUNT)
                 .parallel()
-                .mapToObj(seed -> new RandomScenario(workloadName, seed).run())
+                .mapToObj(seed -> runner.apply(new RandomScenario(workloadName, seed)))
                 .toList();
         List<String> failures = outcomes.stream()
                 .flatMap(outcome -> outcome.failures().stream())
@@ -33,10 +45,10 @@ class RandomQueryTest {
                 .sum();
         System.out.printf(
                 "workload=%s, queries=%d, with rows=%d, transactions during backfills=%d, failures=%d%n",
-                workloadName, QUERY_COUNT, nonemptyCount, backfillTransactionCount, failures.size());
+                workloadName, queryCount, nonemptyCount, backfillTransactionCount, failures.size());
 
         assertThat(failures).isEmpty();
-        assertThat(nonemptyCount).isGreaterThan(QUERY_COUNT / 2);
+        assertThat(nonemptyCount).isGreaterThan(queryCount / 2);
         assertThat(backfillTransactionCount).isPositive();
     }
 }

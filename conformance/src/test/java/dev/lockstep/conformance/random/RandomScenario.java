@@ -1,7 +1,10 @@
 package dev.lockstep.conformance.random;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import dev.lockstep.conformance.database.ViewComparison;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * One seed's views and transactions. Some views exist before the data, some backfill while transactions run, some read
@@ -22,6 +27,9 @@ import java.util.function.Function;
 final class RandomScenario {
     static final int QUERY_COUNT = 20;
     private static final int LOAD_TRANSACTION_COUNT = 2;
+    private static final List<String> REPLACEMENT_TEMPLATES = List.of(
+            "SELECT DISTINCT * FROM (%s) replaced",
+            "(%1$s) UNION ALL (%1$s)", "SELECT * FROM (%s) replaced WHERE false");
 
     /** The mismatches of a run, how many distinct queries had rows at some timestamp, and how many transactions met a backfill. */
     record Outcome(List<String> failures, int nonemptyQueryCount, int backfillTransactionCount) {}
@@ -38,17 +46,30 @@ final class RandomScenario {
     RandomScenario(String workloadName, long seed) {
         this.name = workloadName + "-" + seed;
         this.choices = new Choices(seed, seed);
-        this.workload = workloadName.equals("star") ? new StarWorkload(choices) : new GeneralWorkload(choices);
+        this.workload = switch (workloadName) {
+            case "star" -> new StarWorkload(choices);
+            case "range" -> new RangeWorkload(choices);
+            default -> new GeneralWorkload(choices);
+        };
     }
 
     /** Runs the scenario. After a failure, its statements are in {@code target/WORKLOAD-SEED.sql}. */
     Outcome run() {
+        return runChecked(this::runSteps);
+    }
+
+    /** Like {@link #run}, but ALTER TABLE adds most columns, and views are replaced. */
+    Outcome runWithSchemaChanges() {
+        return runChecked(this::runSchemaChanges);
+    }
+
+    private Outcome runChecked(Consumer<ViewComparison> steps) {
         List<String> failures = new ArrayList<>();
         int nonemptyQueryCount = 0;
         try (ViewComparison comparison =
                 new ViewComparison(choices.pickNumber(2, 5), choices.pickElement(List.of(2, 64, 2048)))) {
             comparison.ignoreScales();
-            runSteps(comparison);
+            steps.accept(comparison);
             comparison.getMismatches().forEach(mismatch -> failures.add(name + " " + mismatch));
             nonemptyQueryCount = comparison.getNonemptyQueryCount();
         } catch (RuntimeException exception) {
@@ -78,6 +99,47 @@ final class RandomScenario {
         comparison.dropView("v" + (viewCount - 1));
         runTransactions(comparison, 2);
         comparison.compareAdHocQueries();
+    }
+
+    private void runSchemaChanges(ViewComparison comparison) {
+        workload.formatSchema().lines().forEach(line -> execute(comparison, splitDefinition(line)));
+        createViews(comparison, QUERY_COUNT / 2);
+        runTransactions(comparison, 3);
+        createViews(comparison, QUERY_COUNT);
+        for (String template : REPLACEMENT_TEMPLATES) {
+            runTransactions(comparison, 1);
+            comparison.getLockstep().runDuringBackfill(2, () -> {
+                execute(
+                        comparison,
+                        workload.generateTransaction(
+                                false, comparison.getLockstep().getTime()));
+                backfillTransactionCount++;
+            });
+            String viewName = "v" + choices.pickNumber(0, viewCount - 1);
+            transcript.append("-- replace %s by %s\n".formatted(viewName, template));
+            comparison.replaceView(viewName, template::formatted);
+            comparison.getLockstep().cancelBackfillActions();
+            comparison.compareViews("after replacing " + viewName);
+            comparison.getLockstep().restoreFromCheckpoint(choices.pickNumber(1, 5));
+        }
+        runTransactions(comparison, 1);
+        comparison.compareAdHocQueries();
+    }
+
+    /** Moves a random number of the last columns of a CREATE TABLE to ALTER TABLE statements. */
+    private String splitDefinition(String statement) {
+        CreateTable create = (CreateTable) SqlParser.parse(statement).getFirst().syntax();
+        List<String> elements = new ArrayList<>(Splitter.on(", ")
+                .limit(create.columns().size() + 1)
+                .splitToList(statement.substring(statement.indexOf('(') + 1, statement.lastIndexOf(')'))));
+        int columnCount = create.columns().size();
+        List<String> added = elements.subList(
+                Math.min(columnCount, Math.max(1, create.primaryKey().size()) + choices.pickNumber(0, 2)), columnCount);
+        String alterations = added.stream()
+                .map(column -> "ALTER TABLE %s ADD %s;\n".formatted(create.name(), column))
+                .collect(Collectors.joining());
+        added.clear();
+        return "CREATE TABLE %s (%s);\n%s".formatted(create.name(), String.join(", ", elements), alterations);
     }
 
     private void runTransactions(ViewComparison comparison, int count) {

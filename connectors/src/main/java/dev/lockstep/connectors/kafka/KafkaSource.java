@@ -35,12 +35,14 @@ public final class KafkaSource implements Connector {
         try (SourceWriter writer = SourceWriter.open(context)) {
             SourceState state = new SourceState(context, writer);
             try (Admin admin = Admin.create(KafkaSettings.createClientSettings(context));
+                    CompactionDetector compaction =
+                            new CompactionDetector(KafkaSettings.createClientSettings(context));
                     Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(
                             KafkaSettings.createConsumerSettings(context),
                             new ByteArrayDeserializer(),
                             new ByteArrayDeserializer())) {
                 TopicReader reader = new TopicReader(
-                        context, consumer, new TopicMetadata(admin, context.getOption("topic")), writer);
+                        context, consumer, new TopicMetadata(admin, context.getOption("topic")), compaction, writer);
                 if (state.isGapAccepted()) {
                     state.revealTables();
                     reader.acceptGap();

@@ -72,9 +72,9 @@ final class PartitionCursor {
         return true;
     }
 
-    /** Returns whether a jump to {@code offset} would pass offsets that no operator has accepted as missing. */
-    boolean skipsOffsets(long offset) {
-        return offset > getNextOffset() && offset > requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L);
+    /** Returns the first unread offset that no operator has accepted as missing. */
+    long getFirstRequiredOffset() {
+        return Math.max(getNextOffset(), requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L));
     }
 
     boolean hasReached(long offset) {

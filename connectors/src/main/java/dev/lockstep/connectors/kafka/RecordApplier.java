@@ -49,6 +49,12 @@ final class RecordApplier {
 
     private void rejectRecord(ConsumerRecord<byte[], byte[]> record, String error) {
         writer.rollBackTransaction();
+        if (!context.getDefinition()
+                .equals(context.getCluster()
+                        .fetchCatalog()
+                        .findConnector(context.getDefinition().name()))) {
+            throw ConnectorException.createTransient("the source or one of its tables was altered");
+        }
         if (context.getOption("on_error").equals("stop")) {
             writer.saveCommitted();
             context.reportPosition(KafkaSource.formatOffsets(writer.getSavedPositions()));

@@ -8,21 +8,22 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 
 /** Blocking requests about one topic. The consumer retries silently, so these also reveal an unreachable broker. */
 record TopicMetadata(Admin admin, String topic) {
     /** {@code idHash} changes when the topic is deleted and created again. */
-    record Description(long idHash, List<TopicPartition> partitions) {}
+    record Description(long idHash, List<TopicPartition> partitions, Map<Integer, Node> leaders) {}
 
     Description fetchDescription() {
         TopicDescription description =
@@ -33,22 +34,15 @@ record TopicMetadata(Admin admin, String topic) {
                 id.getMostSignificantBits() ^ id.getLeastSignificantBits(),
                 description.partitions().stream()
                         .map(partition -> new TopicPartition(topic, partition.partition()))
-                        .toList());
+                        .toList(),
+                description.partitions().stream()
+                        .filter(partition -> partition.leader() != null)
+                        .collect(Collectors.toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader)));
     }
 
     Map<TopicPartition, Long> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
         return Maps.transformValues(
                 awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> spec)).all()), ListOffsetsResultInfo::offset);
-    }
-
-    boolean fetchIsCompacted() {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        return requireNonNull(
-                        awaitResult(admin.describeConfigs(List.of(resource)).all())
-                                .get(resource))
-                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-                .value()
-                .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
     }
 
     private <T> T awaitResult(KafkaFuture<T> future) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /** Applies a topic's records from the saved positions on, and throws a {@link GapException} if any are missing. */
@@ -25,6 +27,7 @@ final class TopicReader {
 
     private final Consumer<byte[], byte[]> consumer;
     private final TopicMetadata metadata;
+    private final CompactionDetector compaction;
     private final SourceWriter writer;
     private final RecordApplier applier;
     private final boolean allowsCompaction;
@@ -33,11 +36,16 @@ final class TopicReader {
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
     private Object verifiedConnectionCount;
 
-    /** Whether the cleanup policy was read after the last fetch. */
-    private boolean isPolicyChecked;
+    /** For each partition, the offset up to which the log was found complete after the last poll. */
+    private final Map<TopicPartition, Long> intactOffsets = new HashMap<>();
 
     TopicReader(
-            ConnectorContext context, Consumer<byte[], byte[]> consumer, TopicMetadata metadata, SourceWriter writer) {
+            ConnectorContext context,
+            Consumer<byte[], byte[]> consumer,
+            TopicMetadata metadata,
+            CompactionDetector compaction,
+            SourceWriter writer) {
+        this.compaction = compaction;
         this.consumer = consumer;
         this.metadata = metadata;
         this.writer = writer;
@@ -104,21 +112,22 @@ final class TopicReader {
             rewindPartitions();
             return;
         }
-        if (!records.nextOffsets().isEmpty()) {
-            fetchUnchangedTopic();
-            isPolicyChecked = false;
+        if (records.nextOffsets().isEmpty()) {
+            return;
         }
+        TopicMetadata.Description topic = fetchUnchangedTopic();
+        intactOffsets.clear();
         records.nextOffsets().forEach((partition, next) -> {
             PartitionCursor cursor = getCursor(partition);
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
                 if (!cursor.verifyRepetition(record)) {
-                    checkSkip(partition, record.offset());
+                    checkSkip(topic, partition, record.offset());
                     applier.addRecord(record);
                     cursor.commitRecord(record);
                 }
             }
             if (next.offset() > cursor.getNextOffset()) {
-                checkSkip(partition, next.offset());
+                checkSkip(topic, partition, next.offset());
                 cursor.commitSkip(next.offset());
             }
         });
@@ -169,18 +178,28 @@ final class TopicReader {
         return topic;
     }
 
-    /** A consumer cannot tell a compacted record from a transaction marker. */
-    private void checkSkip(TopicPartition partition, long offset) {
-        if (allowsCompaction || isPolicyChecked || !getCursor(partition).skipsOffsets(offset)) {
+    /** Throws unless only transaction markers and aborted records lie between the position and offset. */
+    private void checkSkip(TopicMetadata.Description topic, TopicPartition partition, long offset) {
+        if (allowsCompaction || offset <= getCursor(partition).getFirstRequiredOffset()) {
             return;
         }
-        if (metadata.fetchIsCompacted()) {
-            throw new GapException(
-                    "partition=%s has no records from offset=%d to %d, which compaction may have deleted;"
-                            + " set allow_compaction = true if each record supersedes the earlier ones of its key",
-                    partition, getCursor(partition).getNextOffset(), offset - 1);
+        Node leader = topic.leaders().get(partition.partition());
+        if (leader == null) {
+            throw ConnectorException.createTransient("partition=%s has no leader", partition);
         }
-        isPolicyChecked = true;
+        long intactOffset = Math.max(
+                intactOffsets.getOrDefault(partition, 0L), getCursor(partition).getFirstRequiredOffset());
+        while (intactOffset < offset) {
+            long endOffset = compaction.findIntactEnd(leader, partition, intactOffset);
+            if (endOffset == intactOffset) {
+                throw new GapException(
+                        "partition=%s has no records from offset=%d to %d, which compaction may have deleted;"
+                                + " set allow_compaction = true if each record supersedes the earlier ones of its key",
+                        partition, intactOffset, offset - 1);
+            }
+            intactOffset = endOffset;
+        }
+        intactOffsets.put(partition, intactOffset);
     }
 
     private PartitionCursor getCursor(TopicPartition partition) {

@@ -98,7 +98,7 @@ public record BulkWriter(GatewayAccess cluster, SourceWriter writer) {
         int row = stride;
         for (Batch rows; (rows = scan.fetchBatch()) != null; row -= rows.getRowCount()) {
             for (; row < rows.getRowCount(); row += ThreadLocalRandom.current().nextInt(2 * stride)) {
-                for (int column = 0; column < columns.size(); column++) {
+                for (int column : table.listVisibleColumns()) {
                     addSample(
                             rows.getColumn(column)[row],
                             columns.get(column).type(),

@@ -2,9 +2,7 @@ package dev.lockstep.dataflow.exchange;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.Handles;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ChunkBuffer;
@@ -18,28 +16,35 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Sends each row to the shard that owns the hash of some of its columns. A chunk is sorted by destination and encoded
  * while it is cached; the rows for this shard are never encoded. Received runs are decoded into full chunks.
  */
 public final class ExchangeOperator extends StreamOperator {
+    /** While the stage is unknown, the exchange buffers its input. */
+    public static final int UNKNOWN_STAGE = -1;
+
     /** Smaller chunks are buffered, so that a run has at least about this many rows. */
     private static final int MIN_RUN_ROWS = 48;
+
+    /** The heap of a received run besides its bytes. */
+    private static final int RUN_OVERHEAD_BYTES = 64;
 
     private final int[] hashColumns;
     private final int width;
     private final int measureCount;
     private final int shardIndex;
     private final int shardCount;
-    private final Outbox outbox;
-    private final RunEncoder encoder;
+    private final Outboxes outboxes;
+    private final ColumnCodec codec;
     private final HeapLedger.Charge charge;
     private final ChunkBuffer unsentRows;
     private final ChunkBuffer localRows;
-    private final List<ByteReader> receivedRuns = new ArrayList<>(0);
+    private final List<PackedRun> receivedRuns = new ArrayList<>(0);
+    private IntSupplier stageSource;
     private int channel;
-    private long encodedBytes;
 
     public ExchangeOperator(OperatorContext context, Operator.Exchange exchange, Outboxes outboxes) {
         super(context);
@@ -49,16 +54,22 @@ public final class ExchangeOperator extends StreamOperator {
         width = node.valueTypes().size() + measureCount;
         shardIndex = context.getShard().shardIndex();
         shardCount = context.getShard().shardCount();
-        outbox = outboxes.getOutbox(node.stage() - 1);
-        encoder = outboxes.getEncoder();
+        this.outboxes = outboxes;
+        stageSource = node::stage;
+        codec = outboxes.getCodec();
         charge = scratch.getHeap().openCharge(receivedRuns::clear);
         unsentRows = new ChunkBuffer(width, scratch);
         localRows = new ChunkBuffer(width, scratch);
     }
 
-    /** Sets the {@link Section#channel} that identifies this operator on every shard. */
+    /** Sets the number that identifies this operator on every shard. */
     public void setChannel(int channel) {
         this.channel = channel;
+    }
+
+    /** Sets what supplies the stage in which the current timestamp's rows arrive, or {@link #UNKNOWN_STAGE}. */
+    public void setStageSource(IntSupplier stageSource) {
+        this.stageSource = stageSource;
     }
 
     @Override
@@ -66,7 +77,7 @@ public final class ExchangeOperator extends StreamOperator {
         int minChunkRows = Math.min(Scratch.CHUNK_ROWS, MIN_RUN_ROWS * shardCount);
         if (shardCount == 1) {
             emit(rows);
-        } else if (rows.getRowCount() >= minChunkRows) {
+        } else if (rows.getRowCount() >= minChunkRows && stageSource.getAsInt() != UNKNOWN_STAGE) {
             sendChunk(rows);
         } else {
             if (unsentRows.getRowCount() + rows.getRowCount() > Scratch.CHUNK_ROWS) {
@@ -78,17 +89,17 @@ public final class ExchangeOperator extends StreamOperator {
 
     /** Sends the buffered rows. Called at the end of the stage before the operator's own. */
     public void finishSending() {
-        if (!unsentRows.isEmpty() && !hasFailed()) {
+        if (!unsentRows.isEmpty() && !hasFailed() && stageSource.getAsInt() != UNKNOWN_STAGE) {
             unsentRows.drain(this::sendChunk);
         }
     }
 
-    /** Accepts the body of a section from another shard; its array must stay unchanged until the step ends. */
-    public void receiveSection(ByteReader body) {
+    /** Accepts rows from another shard; their payload must stay unchanged until the step ends. */
+    public void receiveRun(PackedRun run) {
         if (!hasFailed()) {
             charge.setOwner(this);
-            charge.addBytes(body.getRemaining());
-            receivedRuns.add(body);
+            charge.addBytes((long) RUN_OVERHEAD_BYTES + run.getSizeBytes());
+            receivedRuns.add(run);
         }
     }
 
@@ -103,12 +114,9 @@ public final class ExchangeOperator extends StreamOperator {
             emitIfFull(chunk, rows.getRowCount());
             chunk.appendAll(rows);
         });
-        for (ByteReader body : receivedRuns) {
-            body.readVarint();
-            body.readVarint();
-            emitIfFull(
-                    chunk, new ByteReader(body.getArray(), body.getPosition(), body.getRemaining()).readVarintAsInt());
-            encoder.getCodec().decodeBatch(body, chunk, pool);
+        for (PackedRun run : receivedRuns) {
+            emitIfFull(chunk, run.getRowCount());
+            run.appendTo(chunk, codec, pool);
         }
         receivedRuns.clear();
         emit(chunk);
@@ -122,35 +130,35 @@ public final class ExchangeOperator extends StreamOperator {
     }
 
     private void sendChunk(Batch rows) {
-        charge.setOwner(this);
-        long valueBytes = Handles.sumByteCounts(rows, pool);
-        if (!charge.tryAddEncodedBytes(valueBytes)) {
-            return;
-        }
-        encodedBytes = 0;
         long mark = scratch.getMark();
-        int count = rows.getRowCount();
         int[] ends = new int[shardCount];
         int[] sortedRows = scratch.allocateIndexes();
-        CountingSort.sortIndexes(computeRuns(rows), count, ends, sortedRows);
-        Batch sorted = scratch.gatherRows(rows, sortedRows, 0, count);
-        int remoteCount = ends[shardCount - 2];
-        encoder.prepareRows(sorted, remoteCount, shardCount - 1);
-        for (int run = 0, from = 0; from < remoteCount; from = ends[run++]) {
-            if (from < ends[run]) {
-                sendRun(from, ends[run] - from, (run + shardIndex + 1) % shardCount);
-            }
+        CountingSort.sortIndexes(computeDestinations(rows), rows.getRowCount(), ends, sortedRows);
+        int localFrom = shardIndex == 0 ? 0 : ends[shardIndex - 1];
+        int localCount = ends[shardIndex] - localFrom;
+        if (localCount < rows.getRowCount()) {
+            sendRemoteRows(rows, sortedRows, ends);
         }
-        charge.tryAddEncodedBytes(encodedBytes - valueBytes);
-        localRows.appendRows(sorted, remoteCount, count);
+        if (localCount > 0) {
+            localRows.appendRows(scratch.gatherRows(rows, sortedRows, localFrom, localCount), 0, localCount);
+        }
         scratch.release(mark);
         if (localRows.getRowCount() >= Scratch.CHUNK_ROWS) {
             localRows.drain(this::emit);
         }
     }
 
-    /** Returns each row's run: its destination counted from the next shard, so that this shard's own run is last. */
-    private int[] computeRuns(Batch rows) {
+    private void sendRemoteRows(Batch rows, int[] sortedRows, int[] ends) {
+        charge.setOwner(this);
+        Outbox outbox = outboxes.getOutbox(stageSource.getAsInt() - 1);
+        long valueBytes = outbox.packRows(rows, sortedRows, scratch);
+        if (charge.tryAddEncodedBytes(valueBytes)) {
+            long encodedBytes = outbox.addRuns(channel, width - measureCount, measureCount, ends, shardIndex);
+            charge.tryAddEncodedBytes(encodedBytes - valueBytes);
+        }
+    }
+
+    private int[] computeDestinations(Batch rows) {
         int count = rows.getRowCount();
         long[] hashes = scratch.allocateColumn();
         Arrays.fill(hashes, 0, count, Hashing.SEED);
@@ -160,24 +168,10 @@ public final class ExchangeOperator extends StreamOperator {
                 hashes[row] = Hashing.combine(hashes[row], words[row]);
             }
         }
-        int[] runs = scratch.allocateIndexes();
+        int[] destinations = scratch.allocateIndexes();
         for (int row = 0; row < count; row++) {
-            int run = Hashing.getRangeIndex(hashes[row], shardCount) - shardIndex - 1;
-            runs[row] = run + ((run >> (Integer.SIZE - 1)) & shardCount);
+            destinations[row] = Hashing.getRangeIndex(hashes[row], shardCount);
         }
-        return runs;
-    }
-
-    private void sendRun(int from, int count, int destination) {
-        outbox.addSection(destination, channel, body -> {
-            int start = body.getSize();
-            encoder.writeRun(from, count, writeShape(body, width, measureCount));
-            encodedBytes += body.getSize() - start;
-        });
-    }
-
-    /** Writes the start of a section's body. */
-    static ByteWriter writeShape(ByteWriter body, int width, int measureCount) {
-        return body.writeVarint(width - measureCount).writeVarint(measureCount);
+        return destinations;
     }
 }

@@ -2,19 +2,15 @@ package dev.lockstep.dataflow.exchange;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.LittleEndian;
 import java.util.function.Consumer;
 
 /**
- * One part of a payload between two shards. A payload is a sequence of sections, so payloads can be concatenated:
+ * An entry of a {@link PayloadReader payload} other than the rows of an exchange:
  *
  * <pre>
  * channel (varint) | body length (4 bytes) | body
  * </pre>
- *
- * <p>The body of an exchange operator's section is its value count, its measure count and a {@link ColumnCodec} batch of
- * at most one chunk.
  */
 public record Section(int channel, ByteReader body) {
     /** Changes on their way to the shard that owns their primary key. */
@@ -37,15 +33,16 @@ public record Section(int channel, ByteReader body) {
     /** The sender's numbers of missed updates, by age. */
     public static final int MISSED_UPDATE_COUNTS = 7;
 
-    /** The lowest channel of an exchange operator. */
-    public static final int FIRST_EXCHANGE = 8;
+    /** Rows by which the old and the new query of a replaced view differ. */
+    public static final int VIEW_DIFFERENCE = 8;
 
-    public static Section readFrom(ByteReader payload) {
-        return new Section(payload.readVarintAsInt(), payload.readSlice(payload.readInt()));
-    }
+    /** The sender's changes of a table that a join copies to every shard. */
+    public static final int TABLE_COPY = 9;
+
+    static final int CHANNEL_LIMIT = 16;
 
     /** Appends a section whose body is what {@code bodyWriter} writes. */
-    public static void write(ByteWriter payload, int channel, Consumer<ByteWriter> bodyWriter) {
+    static void write(ByteWriter payload, int channel, Consumer<ByteWriter> bodyWriter) {
         int bodyOffset = writeHeader(payload, channel);
         bodyWriter.accept(payload);
         writeLength(payload, bodyOffset);

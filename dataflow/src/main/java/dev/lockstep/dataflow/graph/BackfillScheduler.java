@@ -96,6 +96,11 @@ public final class BackfillScheduler {
         step = BackfillStep.readFrom(body);
     }
 
+    /** Returns whether the plan switches at the end of this timestamp. All shards know that by stage 2. */
+    public boolean isActivating() {
+        return step != null && step.phase() == BackfillStep.ACTIVATION;
+    }
+
     /** Activates the views if that is this timestamp's step, and otherwise measures the step. */
     public void finishStep() {
         Backfill backfill = plans.findBackfill();

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.graph;
 
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
+import dev.lockstep.dataflow.join.ReplicatedJoin;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +20,9 @@ final class FlushQueue {
             ? Integer.compare(first.nodeId, second.nodeId)
             : Integer.compare(first.stage, second.stage);
 
-    private final Queue<Vertex> sendingVertices = new PriorityQueue<>(ORDER);
+    /** By {@link Vertex#deadline}. */
+    private final List<Queue<Vertex>> sendingVertices = new ArrayList<>();
+
     private final Queue<Vertex> deferredVertices = new PriorityQueue<>(ORDER);
     private final List<ExchangeOperator> senders = new ArrayList<>();
     private final SortedMap<Integer, SinkOperator> flushedSinks = new TreeMap<>();
@@ -29,8 +32,18 @@ final class FlushQueue {
     void addVertex(Vertex vertex) {
         if (!vertex.isQueued) {
             vertex.isQueued = true;
-            (vertex.isDeferrable() ? deferredVertices : sendingVertices).add(vertex);
+            getQueue(vertex.deadline).add(vertex);
         }
+    }
+
+    /** Empties the queue, so that stages and deadlines can change, and returns the vertices. */
+    List<Vertex> removeVertices() {
+        List<Vertex> removed = new ArrayList<>(deferredVertices);
+        sendingVertices.forEach(removed::addAll);
+        deferredVertices.clear();
+        sendingVertices.forEach(Queue::clear);
+        removed.forEach(vertex -> vertex.isQueued = false);
+        return removed;
     }
 
     /** Queues a vertex that has work even if no rows are pushed to it. */
@@ -39,18 +52,22 @@ final class FlushQueue {
         addVertex(vertex);
     }
 
-    /** Flushes the operators of {@code stage} that feed an exchange, and sends the rows of the next stage's exchanges. */
+    /** Flushes the operators that feed the next stage's exchanges, and sends the rows of those. */
     void finishSending(int stage) {
         finishedStage = stage;
-        while (hasDueVertex(sendingVertices)) {
-            flushVertex(sendingVertices.remove());
-        }
+        flushDueVertices(getQueue(stage));
         senders.forEach(ExchangeOperator::finishSending);
         senders.clear();
     }
 
-    /** Flushes the next deferred operator of the finished stages, and returns false if there was none. */
+    /** Flushes the operator of the finished stages that has the earliest deadline, and returns false if there was none. */
     boolean flushDeferredOperator() {
+        for (Queue<Vertex> vertices : sendingVertices) {
+            if (hasDueVertex(vertices)) {
+                flushVertex(vertices.remove());
+                return true;
+            }
+        }
         boolean isDue = hasDueVertex(deferredVertices);
         if (isDue) {
             flushVertex(deferredVertices.remove());
@@ -59,9 +76,26 @@ final class FlushQueue {
     }
 
     void flushDeferredOperators() {
-        while (hasDueVertex(deferredVertices)) {
-            flushVertex(deferredVertices.remove());
+        for (int deadline = 0; deadline < sendingVertices.size(); deadline++) {
+            flushDueVertices(sendingVertices.get(deadline));
         }
+        flushDueVertices(deferredVertices);
+    }
+
+    private void flushDueVertices(Queue<Vertex> vertices) {
+        while (hasDueVertex(vertices)) {
+            flushVertex(vertices.remove());
+        }
+    }
+
+    private Queue<Vertex> getQueue(int deadline) {
+        if (deadline == Vertex.NO_DEADLINE) {
+            return deferredVertices;
+        }
+        while (sendingVertices.size() <= deadline) {
+            sendingVertices.add(new PriorityQueue<>(ORDER));
+        }
+        return sendingVertices.get(deadline);
     }
 
     /** Returns the sinks that were flushed since the last call, by node id. */
@@ -79,6 +113,11 @@ final class FlushQueue {
         vertex.isQueued = false;
         if (vertex.flushedRowCount == vertex.operator.getInputRowCount()) {
             return;
+        }
+        if (vertex.operator instanceof ReplicatedJoin join) {
+            join.applyTableChanges();
+        } else if (vertex.bypassTarget != null) {
+            addVertex(vertex.bypassTarget);
         }
         vertex.operator.finishInput();
         vertex.flushedRowCount = vertex.operator.getInputRowCount();

@@ -3,10 +3,8 @@ package dev.lockstep.dataflow.graph;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.SortedMultiset;
-import com.google.common.collect.TreeMultiset;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
-import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.exchange.PackedRun;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.CombineOperator;
@@ -37,13 +35,13 @@ public final class Graph {
 
     private final NavigableMap<Integer, Vertex> vertices = new TreeMap<>();
     private final Map<Integer, TableFeed> feeds = new TreeMap<>();
-    private final SortedMultiset<Integer> stages = TreeMultiset.create(List.of(PhysicalNode.SOURCE_STAGE));
     private final Int2ObjectMap<Vertex> exchangesByChannel = new Int2ObjectOpenHashMap<>();
     private final NavigableMap<Integer, SinkOperator> sinks = new TreeMap<>();
 
     private final Set<Integer> sourceIds;
     private final boolean isBackfill;
     private final FlushQueue queue = new FlushQueue();
+    private final StageSchedule schedule = new StageSchedule(queue);
 
     /** The vertices that are flushed at every timestamp: those that read the clock, and all of a backfill. */
     private final Set<Vertex> clockedVertices = new LinkedHashSet<>();
@@ -106,7 +104,7 @@ public final class Graph {
         List<StreamOperator> inputs =
                 vertex.inputs.stream().map(input -> input.operator).toList();
         vertices.put(node.id(), vertex);
-        stages.add(node.stage());
+        schedule.addVertex(vertex, getChannel(node.id()));
         (isBackfill || node.operator() instanceof Operator.TemporalFilter ? clockedVertices : newVertices).add(vertex);
         inputs.stream().map(StreamOperator::getFailure).filter(Objects::nonNull).forEach(operator::fail);
 
@@ -131,7 +129,7 @@ public final class Graph {
     private Vertex removeVertex(int nodeId) {
         Vertex vertex = requireNonNull(vertices.remove(nodeId));
         vertex.disconnectInputs();
-        stages.remove(vertex.node.stage());
+        schedule.removeVertex(vertex, getChannel(nodeId));
         clockedVertices.remove(vertex);
         newVertices.remove(vertex);
 
@@ -165,7 +163,7 @@ public final class Graph {
     }
 
     private int getChannel(int nodeId) {
-        return Section.FIRST_EXCHANGE + GRAPH_COUNT * nodeId + (isBackfill ? 1 : 0);
+        return GRAPH_COUNT * nodeId + (isBackfill ? 1 : 0);
     }
 
     /** An aggregate sums its input in a hash table itself. */
@@ -193,8 +191,13 @@ public final class Graph {
         return plan;
     }
 
+    /** Returns the most stages that a timestamp can take. */
     public int getStageCount() {
-        return stages.elementSet().last() + 1;
+        return schedule.getPlannedStageCount();
+    }
+
+    StageSchedule getSchedule() {
+        return schedule;
     }
 
     /** Returns the operators by node id, in topological order. */
@@ -235,11 +238,11 @@ public final class Graph {
         return feeds.computeIfAbsent(tableId, _ -> new TableFeed(queue));
     }
 
-    /** Passes a section to its exchange, and returns whether that is in this graph. */
-    boolean receiveSection(Section section) {
-        Vertex vertex = exchangesByChannel.get(section.channel());
+    /** Passes a run to its exchange, and returns whether that is in this graph. */
+    boolean receiveRun(PackedRun run) {
+        Vertex vertex = exchangesByChannel.get(run.getChannel());
         if (vertex != null) {
-            ((ExchangeOperator) vertex.operator).receiveSection(section.body());
+            ((ExchangeOperator) vertex.operator).receiveRun(run);
             queue.requireFlush(vertex);
         }
         return vertex != null;
@@ -247,16 +250,19 @@ public final class Graph {
 
     /** Flushes the operators of a stage in topological order, and sends the rows of the next stage's exchanges. */
     public void finishStage(int stage) {
-        finishSending(stage);
+        finishSending(stage, true);
         flushDeferredOperators();
     }
 
-    /** As {@link #finishStage}, but defers the operators that are not needed for sending. */
-    void finishSending(int stage) {
+    /** As {@link #finishStage}, but defers the operators that are not needed for sending, and may skip stages unless {@code keepsPlannedStages}. */
+    void finishSending(int stage, boolean keepsPlannedStages) {
         if (stage == 0) {
             clockedVertices.forEach(queue::requireFlush);
             newVertices.forEach(queue::requireFlush);
             newVertices.clear();
+            schedule.beginStep();
+        } else if (stage == StageSchedule.DECISION_STAGE) {
+            schedule.decideStages(vertices.sequencedValues(), keepsPlannedStages);
         }
         queue.finishSending(stage);
     }

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.join.AsOfJoin;
+import dev.lockstep.dataflow.join.BypassOperator;
 import dev.lockstep.dataflow.join.IndexOperator;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.join.MultimapJoin;
+import dev.lockstep.dataflow.join.ReplicatedJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.CombineOperator;
 import dev.lockstep.dataflow.operator.ConstantOperator;
@@ -26,6 +29,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
@@ -70,6 +74,7 @@ public final class OperatorFactory {
             case Operator.Project project -> new ProjectOperator(context, project);
             case Operator.Combine combine -> new CombineOperator(context, combine);
             case Operator.Exchange exchange -> new ExchangeOperator(context, exchange, outboxes);
+            case Operator.Bypass _ -> new BypassOperator(context);
             case Operator.Aggregate _ -> new AggregateOperator(context);
             case Operator.OrderedAggregate aggregate -> OrderedAggregateOperator.create(context, aggregate);
             case Operator.Index index -> new IndexOperator(context, index);
@@ -83,11 +88,21 @@ public final class OperatorFactory {
 
     private StreamOperator createJoin(PhysicalPlan plan, OperatorContext context, Operator.Join join) {
         return switch (join.rightAccess()) {
-            case MULTIMAP -> new MultimapJoin(context, join);
+            case MULTIMAP ->
+                join.kind() == JoinKind.AS_OF ? new AsOfJoin(context, join) : new MultimapJoin(context, join);
             case UNIQUE -> new LookupJoin(plan, context, join, null, null);
-            case TABLE -> new LookupJoin(plan, context, join, null, findScannedRows(plan, context.getInput(1)));
+            case TABLE -> createTableJoin(plan, context, join);
             case EXTENSION -> new LookupJoin(plan, context, join, findScannedRows(plan, context.getInput(0)), null);
         };
+    }
+
+    private StreamOperator createTableJoin(PhysicalPlan plan, OperatorContext context, Operator.Join join) {
+        LookupJoin.StoredRows table = findScannedRows(plan, context.getInput(1));
+        PhysicalNode left = context.getInput(0);
+        return left.operator() instanceof Operator.Exchange
+                        && plan.getInput(left, 0).operator() instanceof Operator.Bypass
+                ? new ReplicatedJoin(plan, context, join, plan.getInput(left, 0), table)
+                : new LookupJoin(plan, context, join, null, table);
     }
 
     /** Returns the columns of the keyed table that {@code node} scans, directly or through its input. */

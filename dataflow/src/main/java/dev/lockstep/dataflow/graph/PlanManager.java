@@ -6,9 +6,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
 import dev.lockstep.dataflow.control.ControlState;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.exchange.PackedRun;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.read.ViewSource;
@@ -54,13 +57,19 @@ public final class PlanManager {
     private final ShardContext shard;
     private final BaseTables tables;
     private final ShardReader reader;
+    private final Outboxes outboxes;
     private final OperatorFactory factory;
     private final Deque<Retired> retired = new ArrayDeque<>();
     private final CatalogArchive archive = new CatalogArchive();
     private Catalog activeCatalog = Catalog.EMPTY;
     private final Graph active = new Graph(PhysicalPlan.EMPTY, new TreeMap<>(), Set.of(), false);
     private final Map<Integer, FailureCause> failedViews = new TreeMap<>();
+    private final ViewReplacements replacements;
     private @Nullable Pending pending;
+
+    /** The running views whose query the pending catalog replaces. */
+    private List<Integer> replacedViewIds = List.of();
+
     private long backfillTimestamp;
     private long retiredWeight;
 
@@ -77,6 +86,8 @@ public final class PlanManager {
         this.shard = shard;
         this.tables = tables;
         this.reader = reader;
+        this.replacements = new ViewReplacements(shard);
+        this.outboxes = outboxes;
         this.factory = new OperatorFactory(shard, outboxes, tables);
     }
 
@@ -142,6 +153,9 @@ public final class PlanManager {
             removeViews(redefinedViews);
         }
         Set<Integer> rebuiltViewIds = listRebuiltViewIds(catalog);
+        replacedViewIds = catalog.listReplacedViewIds(activeCatalog).stream()
+                .filter(viewId -> !failedViews.containsKey(viewId))
+                .toList();
         if (pending != null
                 && pending.rebuiltViewIds().equals(rebuiltViewIds)
                 && pending.catalog().getPhysicalPlan().equals(catalog.getPhysicalPlan())) {
@@ -178,19 +192,61 @@ public final class PlanManager {
         }
     }
 
-    public void receiveSection(Section section) {
-        boolean isReceived = active.receiveSection(section)
-                || (pending != null && pending.backfill().getGraph().receiveSection(section));
-        checkState(isReceived, "no exchange has channel=%s", section.channel());
+    public void receiveRun(PackedRun run) {
+        boolean isReceived = active.receiveRun(run)
+                || (pending != null && pending.backfill().getGraph().receiveRun(run));
+        checkState(isReceived, "no exchange has channel=%s", run.getChannel());
     }
 
-    /** A backfill reads the active aggregates, so nothing is deferred during one. */
+    /** Passes the body of a {@link Section#TABLE_COPY} to its join. */
+    public void receiveTableChanges(ByteReader body) {
+        int channel = body.readVarintAsInt();
+        Graph graph = pending == null || active.getSchedule().hasChannel(channel)
+                ? active
+                : pending.backfill().getGraph();
+        graph.getSchedule().receiveTableChanges(channel, body);
+    }
+
+    /** Returns by how many stages the current timestamp is known to be shorter than planned. */
+    public int getSkippedStageCount() {
+        return active.getStageCount() - active.getSchedule().getStageCount();
+    }
+
+    /** Runs the operators of a stage. A backfill reads the active aggregates, so during one nothing is deferred and no stage is skipped. */
     public void finishStage(int stage) {
+        if (stage == PhysicalNode.SOURCE_STAGE) {
+            getGraphs()
+                    .forEach(graph ->
+                            graph.getSchedule().sendTableChanges(shard.shardIndex(), outboxes.getOutbox(stage)));
+        }
         if (pending == null) {
-            active.finishSending(stage);
+            active.finishSending(stage, false);
         } else {
             active.finishStage(stage);
             pending.backfill().finishStage(stage);
+        }
+    }
+
+    /** Returns whether the backfill replaces the query of a view, so that a step has one more stage. */
+    public boolean isReplacingViews() {
+        return pending != null && !replacedViewIds.isEmpty();
+    }
+
+    public ViewReplacements getReplacements() {
+        return replacements;
+    }
+
+    /** Computes the deltas of the replaced views, in the last two stages of the timestamp at which the plan switches. */
+    public void compareReplacedViews(int remainingStageCount, Outbox outbox) {
+        if (pending != null && remainingStageCount == 1) {
+            replacements.sendDifferences(
+                    replacedViewIds,
+                    active,
+                    pending.change(),
+                    pending.backfill().getGraph(),
+                    outbox);
+        } else if (remainingStageCount == 0) {
+            replacements.encodeDeltas();
         }
     }
 
@@ -365,7 +421,7 @@ public final class PlanManager {
     }
 
     private void dropOperator(StreamOperator operator) {
-        operator.getContext().dropState();
+        operator.getContext().dropAllState();
         shard.errors().removeOwner(operator.getContext().getOwner());
         retired.add(new Retired(shard.store().getTimestamp(), operator.getContext()));
         retiredWeight += retired.getLast().getWeight();

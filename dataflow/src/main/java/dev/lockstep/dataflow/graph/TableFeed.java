@@ -3,12 +3,14 @@ package dev.lockstep.dataflow.graph;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.join.LookupJoin;
+import dev.lockstep.dataflow.join.ReplicatedJoin;
 import dev.lockstep.dataflow.operator.ScanOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,6 +56,9 @@ final class TableFeed {
         for (Subscriber join : joins.values()) {
             if (delta.affects(join.columns())) {
                 Batch rows = Updates.dropUnchanged(Batches.projectColumns(delta.getRows(), join.columns()), scratch);
+                if (join.vertex().operator instanceof ReplicatedJoin replicated) {
+                    replicated.recordTableChanges(rows);
+                }
                 pushRows(join, RIGHT_INPUT, rows);
                 scratch.release(mark);
             }
@@ -63,6 +68,7 @@ final class TableFeed {
     void pushToScans(TableDelta delta) {
         for (Subscriber scan : scans.values()) {
             if (delta.affects(scan.columns())) {
+                ((ScanOperator) scan.vertex().operator).setDeferred(scan.vertex().deadline > PhysicalNode.SOURCE_STAGE);
                 pushRows(scan, delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, delta.getRows());
             }
         }

@@ -9,9 +9,11 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Suggests suspending the views that hold back a timestamp. It counts only the thread's CPU time, and allows time in proportion
@@ -40,6 +42,9 @@ public final class WorkLimiter {
 
     private static final int BACKLOG_SCORE = 3;
 
+    /** Each suspension halves the limits of the timestamp's other many-to-many joins, so that their delays do not add up. */
+    private static final int MAX_HALVING_COUNT = 3;
+
     private static final double SCORE_DECAY_MILLIS = 10_000;
 
     private record SlowStep(long timestamp, long durationMillis, double score, int count) {
@@ -65,6 +70,9 @@ public final class WorkLimiter {
     /** By the state name of a sink, its last slow timestamp. */
     private final Map<String, SlowStep> slowSteps = new HashMap<>();
 
+    /** The operators whose suspension this timestamp has suggested for work that is not linear. */
+    private final Set<StreamOperator> superlinearOperators = new HashSet<>();
+
     private long startNanos;
     private long startCpuNanos;
     private long nextCheckNanos;
@@ -82,6 +90,7 @@ public final class WorkLimiter {
         startCpuNanos = supervisor.getThreadCpuNanos();
         nextCheckNanos = MAX_DROPPED_NANOS;
         tableRowCount = 0;
+        superlinearOperators.clear();
         slowSteps.values().removeIf(slow -> slow.getGapMillis(getTimestamp()) > slow.score * SCORE_DECAY_MILLIS);
     }
 
@@ -125,10 +134,19 @@ public final class WorkLimiter {
         OperatorUsage usage = operator.getUsage();
         long ownAllowance =
                 NANOS_PER_ROW * (usage.getStepRowCount() + operator.getContext().getRowCount());
-        long excessNanos = Math.max(
-                getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance),
-                getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));
-        if (excessNanos > MAX_EXCESS_NANOS) {
+        int halvingCount = (int) superlinearOperators.stream()
+                .filter(StreamOperator::hasFailed)
+                .limit(MAX_HALVING_COUNT)
+                .count();
+        long ownExcessNanos = getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance);
+        long joinExcessNanos = getExcessNanos(
+                usage.getAmplifiedNanos(), cpuShare, (NANOS_PER_ROW >> halvingCount) * usage.getAmplifiedRowCount());
+        long limitNanos = joinExcessNanos > (MAX_EXCESS_NANOS >> halvingCount)
+                ? MAX_EXCESS_NANOS >> halvingCount
+                : MAX_EXCESS_NANOS;
+        long excessNanos = Math.max(ownExcessNanos, joinExcessNanos);
+        if (excessNanos > limitNanos) {
+            superlinearOperators.add(operator);
             proposer.suggestFailure(
                     List.of(operator),
                     "at one timestamp its %s operator took %d ms more CPU time than its input and its state allow, above max_excess_cpu=%d ms"
@@ -139,9 +157,9 @@ public final class WorkLimiter {
                                             .getClass()
                                             .getSimpleName(),
                                     excessNanos / MILLI_NANOS,
-                                    MAX_EXCESS_NANOS / MILLI_NANOS));
+                                    limitNanos / MILLI_NANOS));
         }
-        return excessNanos > MAX_EXCESS_NANOS;
+        return excessNanos > limitNanos;
     }
 
     private void suspendDroppedViews(Map<StreamOperator, Long> nanosBySink) {

@@ -39,6 +39,11 @@ public final class IndexOperator extends StreamOperator {
     @Override
     protected void flush() {
         if (!delta.isEmpty()) {
+            for (Edge edge : getConsumers()) {
+                if (edge.operator() instanceof LookupJoin join) {
+                    join.prepareForRightInput();
+                }
+            }
             delta.drain(chunk -> {
                 rows.addRows(chunk);
                 getConsumers().reversed().forEach(edge -> edge.operator().push(edge.inputIndex(), chunk));

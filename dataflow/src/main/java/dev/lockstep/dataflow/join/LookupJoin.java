@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.join;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.AppendedRows;
@@ -12,11 +13,13 @@ import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,15 +34,19 @@ import org.jspecify.annotations.Nullable;
  * table and an {@link IndexOperator} keep it by passing each chunk to their joins, the latest in the plan first, before any
  * other consumer.
  */
-public final class LookupJoin extends JoinOperator {
+public sealed class LookupJoin extends JoinOperator permits ReplicatedJoin {
     private final StoredSide left;
     /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
     private final @Nullable RowAccumulator leftDelta;
 
-    /** The right columns that the residual or the output refers to. */
-    private final int[] neededRightColumns;
+    /** The right columns that a predicate or the output refers to. */
+    final int[] neededRightColumns;
+
+    /** Whether this is an inner join whose residual refers to no left column. */
+    private final boolean filtersRightRows;
 
     private @Nullable StoredRows right;
+    private @Nullable StreamOperator leftScan;
 
     /** A table in which column i of a stream is the column {@code columns[i]}. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -63,17 +70,18 @@ public final class LookupJoin extends JoinOperator {
         this.leftDelta =
                 left instanceof DerivedSide || shape.uniqueKey() == null ? null : context.createAccumulator(shape);
         this.right = rightTable;
-        BitSet residualColumns = Expressions.getReferencedColumns(join.residual());
+        BitSet predicateColumns = Expressions.getReferencedColumns(join.residual());
+        this.filtersRightRows = kind == JoinKind.INNER && predicateColumns.nextSetBit(0) >= leftCount;
+        join.comparisons().forEach(comparison -> predicateColumns.or(Expressions.getReferencedColumns(comparison)));
         this.neededRightColumns = IntStream.range(0, rightCount)
-                .filter(column -> residualColumns.get(leftCount + column)
+                .filter(column -> predicateColumns.get(leftCount + column)
                         || join.outputColumns().contains(leftCount + column))
                 .toArray();
     }
 
     private StoredSide createLeftSide(PhysicalPlan plan, Operator.Join join, StreamShape shape) {
-        StoredSide thresholdSide = ThresholdSide.tryCreate(context, join);
-        if (thresholdSide != null) {
-            return thresholdSide;
+        if (!join.comparisons().isEmpty() || isThresholdJoin(join)) {
+            return createSide(new Arrangement(context, "left", shape.withoutUniqueKey(), leftKeys, false), true);
         }
         if (AggregateSide.isApplicable(plan, context.getInput(0), join.leftKeys())) {
             return new AggregateSide(scratch);
@@ -81,6 +89,22 @@ public final class LookupJoin extends JoinOperator {
         return shape.uniqueKey() == null
                 ? new AppendedSide(new AppendedRows(context, "left", shape, leftKeys), scratch)
                 : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
+    }
+
+    /** Recognizes the joins whose left side release 0.1.0 stored as it is stored for comparisons, which its plans do not list. */
+    private boolean isThresholdJoin(Operator.Join join) {
+        return !kind.hasRightColumns()
+                && join.rightAccess() == Operator.RightAccess.UNIQUE
+                && Expressions.listOrientations(join.residual()).stream()
+                        .anyMatch(call -> call.function().isOrderComparison()
+                                && Expressions.getReferencedColumns(
+                                                        call.arguments().getFirst())
+                                                .length()
+                                        <= leftCount
+                                && Expressions.getReferencedColumns(
+                                                        call.arguments().getLast())
+                                                .nextSetBit(0)
+                                        >= leftCount);
     }
 
     /**
@@ -92,8 +116,16 @@ public final class LookupJoin extends JoinOperator {
         if (left instanceof DerivedSide derived) {
             derived.connect(inputs.getFirst(), leftSource);
         }
+        leftScan = left instanceof TableSide ? leftSource : null;
         if (inputs.getLast() instanceof IndexOperator index) {
             right = new StoredRows(index.getRows().getTable(), index.getRows().listTableColumns());
+        }
+    }
+
+    /** Makes the scan of a {@link TableSide} emit its deferred rows, which the table has already. Call it before the index changes. */
+    final void prepareForRightInput() {
+        if (leftScan != null) {
+            leftScan.finishInput();
         }
     }
 
@@ -104,7 +136,7 @@ public final class LookupJoin extends JoinOperator {
         } else if (inputIndex == LEFT_INPUT) {
             joinLeftChunk(passErrorKeys(rows));
         } else {
-            joinRightChunk(rows);
+            joinRightChunk(rows, left);
         }
     }
 
@@ -116,31 +148,46 @@ public final class LookupJoin extends JoinOperator {
     }
 
     private void joinLeftChunk(Batch rows) {
-        int count = rows.getRowCount();
         left.addRows(rows, null);
         long[][] rightColumns = scratch.allocateColumns(rightCount);
         int[] matches = scratch.allocateIndexes();
-        int matchCount = readRightRows(rows, rightColumns, matches);
-        Batch pairs = createPairs(rows, rightColumns);
+        int matchCount = readRightRows(requireNonNull(right), neededRightColumns, rows, rightColumns, matches);
+        emitLeftRows(rows, rightColumns, matches, matchCount, areLeftRowsEmittedAsUnmatched());
+    }
 
-        matchCount = selectMatches(pairs, matches, matchCount);
+    /** Returns whether each left row of an outer or anti join has been emitted without a match before it arrives. */
+    boolean areLeftRowsEmittedAsUnmatched() {
+        return false;
+    }
+
+    /** Emits the output of left rows, of which {@code candidates[0..count)} have a right row with their key. */
+    final void emitLeftRows(
+            Batch rows, long[][] rightColumns, int[] candidates, int count, boolean areEmittedAsUnmatched) {
+        Batch pairs = createPairs(rows, rightColumns);
+        int matchCount = selectMatches(pairs, candidates, count);
         if (kind != JoinKind.ANTI) {
-            emitPairs(pairs, matches, matchCount);
+            emitPairs(pairs, candidates, matchCount);
         }
-        if (matchCount < count && (kind == JoinKind.ANTI || kind == JoinKind.LEFT)) {
-            emitUnmatched(rows, matches, matchCount);
+        if (!kind.keepsUnmatchedRows()) {
+            return;
+        }
+        if (areEmittedAsUnmatched) {
+            long[] factors = scratch.allocateColumn();
+            Arrays.fill(factors, 0, rows.getRowCount(), -1);
+            emitPairs(padRows(multiplyRows(rows, factors)), candidates, matchCount);
+        } else if (matchCount < rows.getRowCount()) {
+            emitPairs(padRows(rows), listUnmatchedRows(rows, candidates, matchCount), rows.getRowCount() - matchCount);
         }
     }
 
-    /** Fills the needed right columns, with NULL for no match; lists the left rows that match, and returns their number. */
-    private int readRightRows(Batch rows, long[][] rightColumns, int[] matches) {
-        StoredRows stored = requireNonNull(right);
+    /** Fills the right {@code columns} from {@code stored}, with NULL for no match; lists the left rows that match, and returns their number. */
+    final int readRightRows(StoredRows stored, int[] columns, Batch rows, long[][] rightColumns, int[] matches) {
         int count = rows.getRowCount();
-        int[] tableColumns = new int[neededRightColumns.length];
+        int[] tableColumns = new int[columns.length];
         long[][] targets = new long[tableColumns.length][];
         for (int index = 0; index < targets.length; index++) {
-            tableColumns[index] = stored.columns()[neededRightColumns[index]];
-            targets[index] = rightColumns[neededRightColumns[index]];
+            tableColumns[index] = stored.columns()[columns[index]];
+            targets[index] = rightColumns[columns[index]];
         }
         int[] rightRows = scratch.allocateIndexes();
         long[][] keys = Batches.projectColumns(rows, leftKeys).getColumns();
@@ -163,7 +210,8 @@ public final class LookupJoin extends JoinOperator {
         return count - absentCount;
     }
 
-    private void emitUnmatched(Batch rows, int[] matches, int matchCount) {
+    /** Returns a scratch array of the row indexes that are not among {@code matches[0..matchCount)}. */
+    final int[] listUnmatchedRows(Batch rows, int[] matches, int matchCount) {
         int[] unmatched = scratch.allocateIndexes();
         int count = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
@@ -172,26 +220,37 @@ public final class LookupJoin extends JoinOperator {
                 unmatched[count++] = row;
             }
         }
-        emitPairs(padRows(rows), unmatched, count);
+        return unmatched;
     }
 
-    private void joinRightChunk(Batch rows) {
-        left.forEachAffectedPair(rows, rightKeys, (leftChunk, _, rightIndexes) -> {
+    /** Drops the right rows that cannot match and the updates of unused columns, because finding their left rows is costly. */
+    private Batch selectVisibleChanges(Batch rows) {
+        int count = rows.getRowCount();
+        long[][] columns = new long[leftCount + rightCount][];
+        Arrays.fill(columns, NULLS);
+        for (int column : Ints.concat(rightKeys, neededRightColumns)) {
+            columns[leftCount + column] = rows.getColumn(column);
+        }
+        Batch visible = new Batch(Arrays.copyOfRange(columns, leftCount, columns.length), rows.getWeights(), count);
+        if (filtersRightRows) {
+            int[] matches = selectAll(count);
+            int matchCount = selectMatches(new Batch(columns, rows.getWeights(), count), matches, count);
+            visible = scratch.selectRows(visible, matches, matchCount);
+        }
+        return visible.isEmpty() ? visible : Updates.dropUnchanged(visible, scratch);
+    }
+
+    /** Joins a chunk of the right delta with the left rows in {@code side}. */
+    final void joinRightChunk(Batch changes, StoredSide side) {
+        Batch rows = selectVisibleChanges(changes);
+        if (rows.isEmpty()) {
+            return;
+        }
+        side.forEachAffectedPair(rows, rightKeys, (leftChunk, _, rightIndexes) -> {
             int count = leftChunk.getRowCount();
             Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);
-            long[] factors = rightChunk.getWeights();
-            Batch pairs = createPairs(multiplyRows(leftChunk, factors), rightChunk.getColumns());
-            int[] matches = selectAll(count);
-            int matchCount = selectMatches(pairs, matches, count);
-            if (kind != JoinKind.ANTI) {
-                emitPairs(pairs, matches, matchCount);
-            }
-            if (kind == JoinKind.ANTI || kind == JoinKind.LEFT) {
-                for (int index = 0; index < count; index++) {
-                    factors[index] = -factors[index];
-                }
-                emitPairs(padRows(multiplyRows(leftChunk, factors)), matches, matchCount);
-            }
+            Batch products = multiplyRows(leftChunk, rightChunk.getWeights());
+            emitLeftRows(products, rightChunk.getColumns(), selectAll(count), count, true);
         });
     }
 }

@@ -28,11 +28,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MIN and MAX by group: dOut = new row - old row for each changed group. A group's stored row is its keys, its row count
  * and its extrema, so most changes cost one probe. All input rows are also appended to a table that is read only when an
- * extremum is retracted; a large group then keeps the runners-up on the heap, as a cache.
+ * extremum is retracted; a large group then keeps its top values on the heap, as a cache.
  */
 public final class ExtremumOperator extends StreamOperator implements AccumulatingOperator {
     private static final int MIN_CACHED_VALUES = 64;
@@ -53,11 +54,10 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
     private final RowTable groups;
     /** For each changed group: its row id, its old count, and for each call its old extremum and its state. */
     private final LongArrayList changedGroups = new LongArrayList();
-    /** By call and by the group's row id. */
-    private final List<Int2ObjectMap<TopRows>> runnersUp = new ArrayList<>();
+    /** By call and by the group's row id. They retain their handles, because offloaded input rows do not. */
+    private final List<Int2ObjectMap<TopRows>> topValueCaches = new ArrayList<>();
 
-    private final HeapLedger.Charge cacheCharge =
-            scratch.getHeap().openCharge(() -> runnersUp.replaceAll(_ -> new Int2ObjectOpenHashMap<>()));
+    private final HeapLedger.Charge cacheCharge = scratch.getHeap().openCharge(this::discardCaches);
 
     private boolean isInsertOnly;
 
@@ -72,7 +72,7 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
                 .mapToInt(call -> columns.indexOf(call.arguments().getFirst()))
                 .toArray();
         orderings = calls.stream().map(this::createOrdering).toArray(RowOrdering[]::new);
-        calls.forEach(_ -> runnersUp.add(new Int2ObjectOpenHashMap<>()));
+        calls.forEach(_ -> topValueCaches.add(new Int2ObjectOpenHashMap<>()));
         StreamShape shape = context.getInputShape(0).withValueCount(columns.size());
         int[] keyColumns = Batches.listRange(0, keyCount);
         input = context.createAccumulator(columns.size(), 0);
@@ -197,8 +197,9 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
             groups.set(row, keyCount + 1 + call, word);
             changedGroups.set(stateOffset, 0);
         }
-        TopRows cached =
-                runnersUp.get(call).isEmpty() ? null : runnersUp.get(call).get(row);
+        TopRows cached = topValueCaches.get(call).isEmpty()
+                ? null
+                : topValueCaches.get(call).get(row);
         if (cached != null) {
             cached.addChange(new long[] {word}, weight, TopRows::ignoreChange);
         }
@@ -221,13 +222,27 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
             appendCurrentRow(output, row);
         }
         if (!exists) {
-            runnersUp.forEach(cache -> cacheCharge.addBytes(cache.remove(row) == null ? 0 : -CACHE_ENTRY_BYTES));
+            topValueCaches.forEach(cache -> releaseCacheEntry(cache.remove(row)));
             groups.remove(row);
         }
     }
 
+    private void releaseCacheEntry(@Nullable TopRows cached) {
+        if (cached != null) {
+            cached.releaseRows();
+            cacheCharge.addBytes(-CACHE_ENTRY_BYTES);
+        }
+    }
+
+    private void discardCaches() {
+        topValueCaches.forEach(cache -> cache.values().forEach(TopRows::releaseRows));
+        topValueCaches.replaceAll(_ -> new Int2ObjectOpenHashMap<>());
+    }
+
     private void finishExtremum(int row, int call, boolean isStale) {
-        TopRows top = runnersUp.get(call).isEmpty() ? null : runnersUp.get(call).get(row);
+        TopRows top = topValueCaches.get(call).isEmpty()
+                ? null
+                : topValueCaches.get(call).get(row);
         if (top == null && !isStale) {
             return;
         }
@@ -236,10 +251,10 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
         ArgumentReader values = new ArgumentReader(inputRows.getTable(), key, argumentColumns[call]);
         if (top != null) {
             top.finishChanges(values, TopRows::ignoreChange);
-        } else if (values.getSize() >= MIN_CACHED_VALUES && cacheCharge.hasCacheRoom(CACHE_ENTRY_BYTES)) {
+        } else if (values.getSize() >= MIN_CACHED_VALUES && cacheCharge.hasCacheCapacity(CACHE_ENTRY_BYTES)) {
             cacheCharge.addBytes(CACHE_ENTRY_BYTES);
-            top = new TopRows(orderings[call], 1, values);
-            runnersUp.get(call).put(row, top);
+            top = new TopRows(orderings[call], 1, values, pool);
+            topValueCaches.get(call).put(row, top);
         }
         long extremum = top == null ? findFirstValue(values, orderings[call]) : requireNonNull(top.getFirstRow())[0];
         groups.set(row, keyCount + 1 + call, extremum);

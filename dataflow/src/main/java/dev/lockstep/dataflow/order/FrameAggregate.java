@@ -3,13 +3,12 @@ package dev.lockstep.dataflow.order;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.WindowCall;
 import dev.lockstep.plan.logical.WindowFunction;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 
 /**
  * COUNT, SUM, MIN or MAX over a frame that slides forward, in amortized constant time per row. A sum adds and subtracts
@@ -21,37 +20,34 @@ final class FrameAggregate {
     private final SortedPartition rows;
     private final ValuePool pool;
     private final boolean isExtremum;
-    private final Deque<Integer> candidates = new ArrayDeque<>();
+    private final IntArrayFIFOQueue candidates = new IntArrayFIFOQueue();
+    private final int functionIndex;
+    private final int lastStart;
     private int start;
     private int end;
-    /** The measure of a sum, or for an extremum the index of the best row. */
+    /** The measure of a sum or count. */
     private long value;
-    /** The number of arguments that are not NULL. */
+    /** The number of arguments that are not NULL; for an extremum a whole block counts as one. */
     private long count;
 
-    /** @param argumentColumn the stored column of the argument, or -1 for {@code count(*)} */
-    FrameAggregate(WindowCall call, int argumentColumn, SortedPartition rows, ValuePool pool) {
+    /**
+     * @param argumentColumn the stored column of the argument, or -1 for {@code count(*)}
+     * @param lastStart the start of the last frame. Later rows never leave, so whole blocks of them enter at once
+     */
+    FrameAggregate(
+            WindowCall call,
+            int functionIndex,
+            int argumentColumn,
+            int lastStart,
+            SortedPartition rows,
+            ValuePool pool) {
+        this.functionIndex = functionIndex;
+        this.lastStart = lastStart;
         this.call = call;
         this.argumentColumn = argumentColumn;
         this.rows = rows;
         this.pool = pool;
         this.isExtremum = call.function() == WindowFunction.MIN || call.function() == WindowFunction.MAX;
-    }
-
-    /** Continues from a prefix; the frame must start at the first row from then on. */
-    void restorePrefix(SortedPartition.Prefix prefix) {
-        end = prefix.length();
-        value = prefix.value();
-        count = prefix.count();
-        if (isExtremum && count > 0) {
-            candidates.add((int) value);
-        }
-    }
-
-    /** Returns the state of a frame that starts at the first row, or null if it holds a handle. */
-    SortedPartition.@Nullable Prefix savePrefix() {
-        long saved = isExtremum && count > 0 ? candidates.getFirst() : value;
-        return Words.isInline(saved) ? new SortedPartition.Prefix(end, saved, count) : null;
     }
 
     /** Moves the frame to the rows from {@code newStart} up to {@code newEnd}, and returns the aggregate. */
@@ -60,8 +56,14 @@ final class FrameAggregate {
             removeRow(start);
         }
         start = newStart;
-        for (end = Math.max(end, start); end < newEnd; end++) {
-            addRow(end);
+        for (end = Math.max(end, start); end < newEnd; ) {
+            int blockEnd = end >= lastStart ? rows.findBlockEnd(end) : -1;
+            if (blockEnd >= 0 && blockEnd <= newEnd) {
+                addBlock(end, blockEnd);
+                end = blockEnd;
+            } else {
+                addRow(end++);
+            }
         }
         if (call.function() == WindowFunction.COUNT) {
             return Measures.finishSum(value, DataType.BIGINT, pool);
@@ -69,7 +71,29 @@ final class FrameAggregate {
         if (count == 0) {
             return Words.NULL;
         }
-        return isExtremum ? getArgument(candidates.getFirst()) : Measures.finishSum(value, call.type(), pool);
+        return isExtremum ? getArgument(candidates.firstInt()) : Measures.finishSum(value, call.type(), pool);
+    }
+
+    private void addBlock(int from, int to) {
+        SortedPartition.BlockAggregate block =
+                rows.getBlockAggregate(from, functionIndex, () -> aggregateBlock(from, to));
+        if (isExtremum && block.count() > 0) {
+            addRow(from + (int) block.value());
+        } else {
+            value = Measures.add(value, block.value(), pool);
+            count += block.count();
+        }
+    }
+
+    /** The value of an extremum's aggregate is the index of the best row in the block. */
+    private SortedPartition.BlockAggregate aggregateBlock(int from, int to) {
+        WorkBudget.chargeCurrent((to - from) * WorkBudget.UNITS_PER_ROW);
+        FrameAggregate block = new FrameAggregate(call, functionIndex, argumentColumn, from, rows, pool);
+        for (int row = from; row < to; row++) {
+            block.addRow(row);
+        }
+        return new SortedPartition.BlockAggregate(
+                isExtremum && block.count > 0 ? block.candidates.firstInt() - from : block.value, block.count);
     }
 
     private void addRow(int row) {
@@ -82,10 +106,12 @@ final class FrameAggregate {
             value = Measures.add(value, toMeasure(argument), pool);
             return;
         }
-        while (!candidates.isEmpty() && isBetter(argument, getArgument(candidates.getLast()))) {
-            candidates.removeLast();
+        while (!candidates.isEmpty() && isBetter(argument, getArgument(candidates.lastInt()))) {
+            candidates.dequeueLastInt();
         }
-        candidates.addLast(row);
+        if (candidates.isEmpty() || candidates.lastInt() < lastStart) {
+            candidates.enqueue(row);
+        }
     }
 
     private void removeRow(int row) {
@@ -96,8 +122,8 @@ final class FrameAggregate {
         count--;
         if (!isExtremum) {
             value = Measures.add(value, Measures.negate(toMeasure(argument), pool), pool);
-        } else if (candidates.getFirst() == row) {
-            candidates.removeFirst();
+        } else if (candidates.firstInt() == row) {
+            candidates.dequeueInt();
         }
     }
 
@@ -116,6 +142,6 @@ final class FrameAggregate {
     }
 
     private long getArgument(int row) {
-        return argumentColumn < 0 ? 1 : rows.getRow(row)[argumentColumn];
+        return argumentColumn < 0 ? 1 : rows.getWord(row, argumentColumn);
     }
 }

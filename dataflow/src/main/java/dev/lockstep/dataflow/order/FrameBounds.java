@@ -18,7 +18,8 @@ record FrameBounds(WindowFrame frame, int startColumn, int endColumn) {
         return switch (frame.start()) {
             case WindowFrame.Unbounded _ -> 0;
             case WindowFrame.Offset(long distance) -> findBoundary(rows, row, limitDistance(rows, distance));
-            case WindowFrame.SortValue _ -> rows.findFirstIndex(index -> compare(rows, index, row, startColumn) >= 0);
+            case WindowFrame.SortValue _ ->
+                rows.findFirstIndex(row, index -> compare(rows, index, row, startColumn) >= 0);
         };
     }
 
@@ -27,7 +28,7 @@ record FrameBounds(WindowFrame frame, int startColumn, int endColumn) {
         return switch (frame.end()) {
             case WindowFrame.Unbounded _ -> rows.getSize();
             case WindowFrame.Offset(long distance) -> findBoundary(rows, row, limitDistance(rows, distance) + 1);
-            case WindowFrame.SortValue _ -> rows.findFirstIndex(index -> compare(rows, index, row, endColumn) > 0);
+            case WindowFrame.SortValue _ -> rows.findFirstIndex(row, index -> compare(rows, index, row, endColumn) > 0);
         };
     }
 
@@ -51,6 +52,6 @@ record FrameBounds(WindowFrame frame, int startColumn, int endColumn) {
     }
 
     private static int compare(SortedPartition rows, int index, int row, int boundColumn) {
-        return rows.getOrdering().compareFirstKey(rows.getRow(index), rows.getRow(row)[boundColumn]);
+        return rows.compareFirstKey(index, rows.getWord(row, boundColumn));
     }
 }

@@ -117,7 +117,7 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
 
     @Override
     void updateSummary(Partition partition, Group group) {
-        group.sortedRows.forEach(rows -> rows.applyChanges(rows.sortChanges(partition)));
+        group.sortedRows.forEach(rows -> rows.applyChanges(rows.sortChanges(partition), _ -> {}));
         if (getLimit(partition) == UNLIMITED) {
             addRow(group.oldRow, -1);
             addRow(computeRow(partition, group), 1);
@@ -149,8 +149,8 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
         }
     }
 
-    private static SortedPartition sortRows(Call call, Partition partition) {
-        return new SortedPartition(call.ordering(), partition.listRows(call.ordering()));
+    private SortedPartition sortRows(Call call, Partition partition) {
+        return new SortedPartition(call.ordering(), 0, partition.listRows(call.ordering()), pool);
     }
 
     private long @Nullable [] computeRow(Partition partition, Group group) {
@@ -163,7 +163,7 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
             SortedPartition rows = group.sortedRows.isEmpty() ? sortRows(call, partition) : group.sortedRows.get(index);
             words[keyCount + index] = call.isConcatenation()
                     ? concatenate(call, rows)
-                    : rows.getRow(0)[call.arguments().getFirst()];
+                    : rows.getWord(0, call.arguments().getFirst());
         }
         return words;
     }
@@ -172,13 +172,14 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
         TextConcatenation text = new TextConcatenation(pool);
         int[] sortColumns = call.ordering().getSortColumns();
         for (int index = 0; index < rows.getSize(); index++) {
-            long[] row = rows.getRow(index);
             for (int column : sortColumns) {
-                if (Words.isError(row[column])) {
-                    return row[column];
+                if (Words.isError(rows.getWord(index, column))) {
+                    return rows.getWord(index, column);
                 }
             }
-            text.append(row[call.arguments().getFirst()], row[call.arguments().getLast()]);
+            text.append(
+                    rows.getWord(index, call.arguments().getFirst()),
+                    rows.getWord(index, call.arguments().getLast()));
         }
         return text.toWord();
     }

@@ -101,13 +101,14 @@ final class Partition implements RowSource {
         return rows;
     }
 
-    static void appendCopies(List<long[]> rows, long[] row, long count) {
-        if (count > PartitionOperator.MAX_EXPANDED_ROWS - rows.size()) {
-            throw new ResourceLimitException(
-                    "max_partition_rows",
-                    PartitionOperator.MAX_EXPANDED_ROWS,
-                    LongMath.saturatedAdd(count, rows.size()));
+    static void checkRowCount(long rowCount) {
+        if (rowCount > PartitionOperator.MAX_EXPANDED_ROWS) {
+            throw new ResourceLimitException("max_partition_rows", PartitionOperator.MAX_EXPANDED_ROWS, rowCount);
         }
+    }
+
+    static void appendCopies(List<long[]> rows, long[] row, long count) {
+        checkRowCount(LongMath.saturatedAdd(count, rows.size()));
         WorkBudget.chargeCurrent(count + WorkBudget.UNITS_PER_ROW);
         rows.addAll(Collections.nCopies((int) count, row));
     }

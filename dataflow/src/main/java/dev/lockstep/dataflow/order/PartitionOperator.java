@@ -82,6 +82,9 @@ abstract class PartitionOperator<S> extends StreamOperator {
     /** Applies a partition's changes, which are now stored, to its summary, and calls {@link #addOutput}. */
     abstract void updateSummary(Partition partition, S summary);
 
+    /** Called for a summary that is not cached after its use. */
+    void releaseSummary(S summary) {}
+
     /** Returns about the heap that the summary of a partition with {@code rowCount} rows takes. */
     long estimateSummaryBytes(long rowCount) {
         return SUMMARY_OVERHEAD_BYTES + rowCount * getRowBytes();
@@ -132,12 +135,12 @@ abstract class PartitionOperator<S> extends StreamOperator {
         Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
         partition.setFirstRow(state.getTable().findGroup(key.words()));
         S summary = takeSummary(partition);
-        cacheSummary(partition, summary, partition.getSize());
         visitor.accept(partition, summary);
+        cacheSummary(partition, summary, partition.getSize());
     }
 
     /** Runs {@code producer}, which calls {@link #addOutput}, and emits its consolidated output. */
-    final void collectOutput(Runnable producer) {
+    void collectOutput(Runnable producer) {
         outputChunk = scratch.allocateBatch(context.getNode().valueTypes().size());
         producer.run();
         output.addRows(outputChunk);
@@ -154,9 +157,11 @@ abstract class PartitionOperator<S> extends StreamOperator {
     private void cacheSummary(Partition partition, S summary, int oldSize) {
         long sizeBytes = estimateSummaryBytes(partition.getSize());
         boolean isCached = partition.getSize() >= MIN_CACHED_ROWS
-                && (partition.getSize() > MAX_OPTIONAL_ROWS || cacheCharge.hasCacheRoom(sizeBytes));
+                && (partition.getSize() > MAX_OPTIONAL_ROWS || cacheCharge.hasCacheCapacity(sizeBytes));
         if (isCached) {
             cache.put(partition.getKey(), summary);
+        } else {
+            releaseSummary(summary);
         }
         cacheCharge.addBytes((isCached ? sizeBytes : 0) - estimateSummaryBytes(oldSize));
     }

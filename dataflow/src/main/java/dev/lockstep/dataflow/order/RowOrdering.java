@@ -80,7 +80,7 @@ final class RowOrdering implements Comparator<long[]> {
     }
 
     private int compareAllColumns(long[] left, int leftOffset, long[] right) {
-        int order = compareKeys(left, leftOffset, right, keys.length);
+        int order = compareKeys(left, leftOffset, right);
         // Values such as 1.0 and 1.00 compare as equal without being identical.
         for (int column = 0; order == 0 && column < getWidth(); column++) {
             if (left[leftOffset + column] != right[column]) {
@@ -115,20 +115,28 @@ final class RowOrdering implements Comparator<long[]> {
                 : new WordRange(keys[0].column, Long.MIN_VALUE, word);
     }
 
-    /** Compares by the sort keys alone; rows that are equal in this order are peers. */
-    int compareSortKeys(long[] left, long[] right) {
-        return compareKeys(left, 0, right, sortKeyCount);
+    /** Returns whether the rows that start at the offsets are equal in the sort keys. */
+    boolean arePeers(long[] left, int leftOffset, long[] right, int rightOffset) {
+        for (int index = 0; index < sortKeyCount; index++) {
+            Key key = keys[index];
+            long leftWord = left[leftOffset + key.column];
+            long rightWord = right[rightOffset + key.column];
+            if (leftWord != rightWord
+                    && (key.comparator.isEqualityIdentity() || compareWords(key, leftWord, rightWord) != 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** Compares a row's first sort key with {@code word}. */
-    int compareFirstKey(long[] row, long word) {
-        long key = row[keys[0].column];
+    /** Compares the first sort key of the row that starts at {@code offset} with {@code word}. */
+    int compareFirstKey(long[] rows, int offset, long word) {
+        long key = rows[offset + keys[0].column];
         return key == word ? 0 : compareWords(keys[0], key, word);
     }
 
-    private int compareKeys(long[] left, int leftOffset, long[] right, int keyCount) {
-        for (int index = 0; index < keyCount; index++) {
-            Key key = keys[index];
+    private int compareKeys(long[] left, int leftOffset, long[] right) {
+        for (Key key : keys) {
             if (left[leftOffset + key.column] != right[key.column]) {
                 int order = compareWords(key, left[leftOffset + key.column], right[key.column]);
                 if (order != 0) {

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopRows {
     static final int INITIAL_RESERVE = 8;
-    private static final int ROWS_PER_RESERVED_ROW = 8;
+    private static final int ROWS_PER_RESERVED_ROW = 32;
 
     private final RowOrdering ordering;
     private final long limit;
@@ -25,16 +26,31 @@ final class TopRows {
     private long @Nullable [] bound;
 
     TopRows(RowOrdering ordering, long limit) {
+        this(ordering, null, limit);
+    }
+
+    private TopRows(RowOrdering ordering, @Nullable ValuePool retainingPool, long limit) {
         this.ordering = ordering;
         this.limit = limit;
-        this.selection = new SortedRows(ordering);
-        this.reserve = new SortedRows(ordering);
+        this.selection = new SortedRows(ordering, retainingPool);
+        this.reserve = new SortedRows(ordering, retainingPool);
     }
 
     TopRows(RowOrdering ordering, long limit, RowSource partition) {
-        this(ordering, limit);
+        this(ordering, limit, partition, null);
+    }
+
+    /** With {@code retainingPool}, the held rows keep their handles valid until they leave or {@link #releaseRows} is called. */
+    TopRows(RowOrdering ordering, long limit, RowSource partition, @Nullable ValuePool retainingPool) {
+        this(ordering, retainingPool, limit);
         partition.forEachRow((words, weight) -> addChange(words, weight, TopRows::ignoreChange));
         fillSelection(TopRows::ignoreChange);
+    }
+
+    /** Releases the handles of all held rows. The instance must not be used afterward. */
+    void releaseRows() {
+        selection.removeAllRows();
+        reserve.removeAllRows();
     }
 
     /** Adds a chunk of insertions. */

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 /** One window function: which rows a change can affect, and its results for a range of rows. */
 final class WindowColumn {
     private final WindowCall call;
+    private final int functionIndex;
     private final int[] arguments;
     private final FrameBounds bounds;
     private final ValuePool pool;
@@ -21,8 +22,9 @@ final class WindowColumn {
     private final int distance;
 
     /** @param columns the stored columns, which include the call's arguments and frame bounds */
-    WindowColumn(WindowCall call, List<Expression> columns, ValuePool pool) {
+    WindowColumn(WindowCall call, int functionIndex, List<Expression> columns, ValuePool pool) {
         this.call = call;
+        this.functionIndex = functionIndex;
         this.pool = pool;
         arguments = call.arguments().stream().mapToInt(columns::indexOf).toArray();
         WindowFrame frame = call.frame();
@@ -51,20 +53,37 @@ final class WindowColumn {
             default ->
                 keepsFirstValue(index)
                         ? index
-                        : Math.min(index, rows.findFirstIndex(row -> bounds.findEnd(rows, row) >= index));
+                        : Math.min(index, rows.findFirstIndex(index, row -> bounds.findEnd(rows, row) >= index));
         };
     }
 
-    /** Returns an exclusive upper bound of the rows whose result depends on a change from {@code startIndex} up to {@code index}. */
+    /**
+     * Returns an exclusive upper bound of the rows whose result depends on a change from {@code startIndex} up to {@code index}. For
+     * a {@linkplain #isCumulative cumulative} function it is one only if the result of the last of those rows stays the same.
+     */
     int findAffectedEnd(SortedPartition rows, int startIndex, int index) {
+        if (index == rows.getSize() || keepsFirstValue(startIndex)) {
+            return index;
+        }
         return switch (call.function()) {
-            case ROW_NUMBER, RANK, DENSE_RANK -> rows.getSize();
+            case ROW_NUMBER -> index + 1;
+            case RANK, DENSE_RANK -> rows.findPeerEnd(index) + 1;
             case LEAD -> index;
-            case LAG -> Math.min(rows.getSize(), index + distance);
+            case LAG -> index + distance;
             default ->
-                keepsFirstValue(startIndex)
-                        ? index
-                        : Math.max(index, rows.findFirstIndex(row -> bounds.findStart(rows, row) > index));
+                isCumulative()
+                        ? Math.max(index, rows.findFirstIndex(index, row -> bounds.findEnd(rows, row) > index)) + 1
+                        : Math.max(index, rows.findFirstIndex(index, row -> bounds.findStart(rows, row) > index));
+        };
+    }
+
+    /** Returns whether a result that is no error is all that later rows need of the earlier ones. A sum of doubles is rounded. */
+    boolean isCumulative() {
+        return switch (call.function()) {
+            case ROW_NUMBER, RANK, DENSE_RANK -> true;
+            case COUNT, MIN, MAX -> bounds.startsAtFirstRow();
+            case SUM -> bounds.startsAtFirstRow() && !call.type().isFloatingPoint();
+            default -> false;
         };
     }
 
@@ -78,11 +97,11 @@ final class WindowColumn {
                         || (end instanceof WindowFrame.Offset(long offset) && offset >= 0));
     }
 
-    /** Returns a function from row index to result, to be called with consecutive indexes that start at {@code from}. */
-    IntToLongFunction createEvaluator(SortedPartition rows, int from) {
+    /** Returns a function from row index to result, to be called with consecutive indexes from {@code from} up to {@code to}. */
+    IntToLongFunction createEvaluator(SortedPartition rows, int from, int to) {
         return switch (call.function()) {
             case ROW_NUMBER -> row -> row + 1L;
-            case RANK -> row -> rows.findPeerStart(row) + 1L;
+            case RANK -> createRank(rows, from);
             case DENSE_RANK -> createDenseRank(rows, from);
             case LAG -> row -> getOffsetValue(rows, row, row - distance);
             case LEAD -> row -> getOffsetValue(rows, row, row + distance);
@@ -90,52 +109,49 @@ final class WindowColumn {
             case LAST_VALUE -> row -> getFrameValue(rows, row, bounds.findEnd(rows, row) - 1);
             case NTH_VALUE -> row -> getFrameValue(rows, row, bounds.findStart(rows, row) + distance - 1);
             case STRING_AGG -> row -> concatenateFrame(rows, row);
-            case COUNT, SUM, MIN, MAX -> createAggregate(rows, from);
+            case COUNT, SUM, MIN, MAX -> createAggregate(rows, to);
+        };
+    }
+
+    private static IntToLongFunction createRank(SortedPartition rows, int from) {
+        long[] rank = {rows.findPeerStart(from) + 1L};
+        return row -> {
+            rank[0] = rows.isFirstPeer(row) ? row + 1L : rank[0];
+            return rank[0];
         };
     }
 
     private IntToLongFunction createDenseRank(SortedPartition rows, int from) {
-        SortedPartition.Prefix prefix = findPrefix(rows, from);
-        long groupCount = prefix.count()
-                + IntStream.range(prefix.length(), from)
-                        .filter(rows::isFirstPeer)
-                        .count();
-        rows.getPrefixes().put(this, new SortedPartition.Prefix(from, 0, groupCount));
-        long[] rank = {groupCount};
+        long[] rank = {from == 0 ? 0 : rows.getResult(from - 1, functionIndex)};
         return row -> rows.isFirstPeer(row) ? ++rank[0] : rank[0];
     }
 
-    private IntToLongFunction createAggregate(SortedPartition rows, int from) {
-        FrameAggregate aggregate = new FrameAggregate(call, arguments.length == 0 ? -1 : arguments[0], rows, pool);
-        if (bounds.startsAtFirstRow()) {
-            int length = Math.min(from, bounds.findEnd(rows, from));
-            aggregate.restorePrefix(findPrefix(rows, length));
-            aggregate.slideTo(0, length);
-            rows.getPrefixes().compute(this, (column, _) -> aggregate.savePrefix());
-        }
+    private IntToLongFunction createAggregate(SortedPartition rows, int to) {
+        FrameAggregate aggregate = new FrameAggregate(
+                call,
+                functionIndex,
+                arguments.length == 0 ? -1 : arguments[0],
+                bounds.findStart(rows, to - 1),
+                rows,
+                pool);
         return row -> aggregate.slideTo(bounds.findStart(rows, row), bounds.findEnd(rows, row));
-    }
-
-    private SortedPartition.Prefix findPrefix(SortedPartition rows, int maxLength) {
-        SortedPartition.Prefix prefix = rows.getPrefixes().get(this);
-        return prefix != null && prefix.length() <= maxLength ? prefix : new SortedPartition.Prefix(0, 0, 0);
     }
 
     private long getOffsetValue(SortedPartition rows, int row, int sourceRow) {
         return sourceRow >= 0 && sourceRow < rows.getSize()
-                ? rows.getRow(sourceRow)[arguments[0]]
-                : rows.getRow(row)[arguments[2]];
+                ? rows.getWord(sourceRow, arguments[0])
+                : rows.getWord(row, arguments[2]);
     }
 
     private long getFrameValue(SortedPartition rows, int row, int sourceRow) {
         boolean isInFrame = sourceRow >= bounds.findStart(rows, row) && sourceRow < bounds.findEnd(rows, row);
-        return isInFrame ? rows.getRow(sourceRow)[arguments[0]] : Words.NULL;
+        return isInFrame ? rows.getWord(sourceRow, arguments[0]) : Words.NULL;
     }
 
     private long concatenateFrame(SortedPartition rows, int row) {
         TextConcatenation text = new TextConcatenation(pool);
         for (int index = bounds.findStart(rows, row), end = bounds.findEnd(rows, row); index < end; index++) {
-            text.append(rows.getRow(index)[arguments[0]], rows.getRow(index)[arguments[1]]);
+            text.append(rows.getWord(index, arguments[0]), rows.getWord(index, arguments[1]));
         }
         return text.toWord();
     }

@@ -4,26 +4,13 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import java.util.stream.IntStream;
 
-/**
- * The byte format of a view's delta: one or more blocks, so the concatenation of two deltas of a view is a delta.
- *
- * <pre>
- * block   column count, update count, one update column per column, the other rows as a {@link ColumnCodec} batch
- * update  the old words, then UNCHANGED, or DIFFERENCES and new - old, or REPLACEMENTS and the new words
- * </pre>
- *
- * <p>An update is a row of weight -1 followed by a row of weight 1. An instance holds scratch arrays, so one
- * thread owns it.
- */
+/** Writes a view's delta in the format of {@link DeltaDecoder}. An instance holds scratch arrays, so one thread owns it. */
 public final class DeltaCodec {
-    static final int UNCHANGED = 0;
-    private static final int DIFFERENCES = 1;
-    static final int REPLACEMENTS = 2;
-
     private final ColumnCodec columnCodec = new ColumnCodec();
     private int[] updateRows = new int[0];
     private int[] otherRows = new int[0];
@@ -33,20 +20,8 @@ public final class DeltaCodec {
     /** Returns the rows of a delta, with the two rows of each update adjacent. */
     public static Batch decode(byte[] bytes, ValuePool pool) {
         Batch rows = new Batch(new ByteReader(bytes).readVarintAsInt());
-        new DeltaCodec().decode(new ByteReader(bytes), rows, pool);
+        new DeltaDecoder().decode(new ByteReader(bytes), rows, pool);
         return rows;
-    }
-
-    /** Appends the rows of all remaining blocks to {@code rows}. */
-    public void decode(ByteReader reader, Batch rows, ValuePool pool) {
-        while (reader.hasRemaining()) {
-            int columnCount = reader.readVarintAsInt();
-            if (columnCount != rows.getColumnCount()) {
-                throw reader.createMalformedError("column count", columnCount);
-            }
-            decodeUpdates(reader, rows, pool);
-            columnCodec.decodeBatch(reader, rows, pool);
-        }
     }
 
     /** Appends {@code rows} as one block. */
@@ -103,13 +78,13 @@ public final class DeltaCodec {
         }
         columnCodec.encode(oldWords, 0, count, pool, writer);
         if (changedBits == 0) {
-            writer.writeByte(UNCHANGED);
+            writer.writeByte(DeltaDecoder.UNCHANGED);
             return;
         }
         if (areDifferencesInline(count)) {
-            writer.writeByte(DIFFERENCES);
+            writer.writeByte(DeltaDecoder.DIFFERENCES);
         } else {
-            writer.writeByte(REPLACEMENTS);
+            writer.writeByte(DeltaDecoder.REPLACEMENTS);
             for (int index = 0; index < count; index++) {
                 newWords[index] += oldWords[index];
             }
@@ -126,46 +101,6 @@ public final class DeltaCodec {
                     | Words.getSpecialSign(oldWords[index] + newWords[index]);
         }
         return signs >= 0;
-    }
-
-    private void decodeUpdates(ByteReader reader, Batch rows, ValuePool pool) {
-        int count = reader.readVarintAsInt();
-        if (count == 0) {
-            return;
-        }
-        int offset = rows.getRowCount();
-        reserveScratch(count);
-        rows.ensureCapacity(offset + 2 * count);
-        for (long[] column : rows.getColumns()) {
-            columnCodec.decode(reader, oldWords, 0, count, pool);
-            int mode = reader.readByte();
-            if (mode != UNCHANGED) {
-                columnCodec.decode(reader, newWords, 0, count, pool);
-            }
-            interleaveUpdates(oldWords, newWords, mode, count, column, offset);
-        }
-        finishUpdates(rows, count);
-    }
-
-    /** Writes the old and the new word of each update to {@code column}, from {@code offset} on. */
-    static void interleaveUpdates(long[] oldWords, long[] changes, int mode, int count, long[] column, int offset) {
-        long oldMask = mode == REPLACEMENTS ? 0 : -1;
-        long changeMask = mode == UNCHANGED ? 0 : -1;
-        for (int index = 0; index < count; index++) {
-            column[offset + 2 * index] = oldWords[index];
-            column[offset + 2 * index + 1] = (oldWords[index] & oldMask) + (changes[index] & changeMask);
-        }
-    }
-
-    /** Adds the {@code count} updates whose words follow the last row. */
-    static void finishUpdates(Batch rows, int count) {
-        int offset = rows.getRowCount();
-        long[] weights = rows.getWeights();
-        for (int index = 0; index < count; index++) {
-            weights[offset + 2 * index] = -1;
-            weights[offset + 2 * index + 1] = 1;
-        }
-        rows.setRowCount(offset + 2 * count);
     }
 
     private void reserveScratch(int rowCount) {

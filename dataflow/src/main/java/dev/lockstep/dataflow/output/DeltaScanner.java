@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ColumnGatherer;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.ValuePool;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -12,6 +13,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * scratch arrays, so one thread owns it.
  */
 public final class DeltaScanner {
+    /** The load factor for a set of key hashes. Most rows do not match, and a sparse table rejects them in one probe. */
+    public static final float KEY_LOAD_FACTOR = 0.1f;
+
     private final ColumnCodec codec = new ColumnCodec();
     private final ColumnGatherer gatherer = new ColumnGatherer();
     private final ValuePool pool;
@@ -60,24 +64,24 @@ public final class DeltaScanner {
         for (long[] column : rows.getColumns()) {
             gatherer.gatherWords(reader, count, matches, matchCount, oldWords, pool);
             int mode = reader.readByte();
-            if (mode != DeltaCodec.UNCHANGED) {
+            if (mode != DeltaDecoder.UNCHANGED) {
                 gatherer.gatherWords(reader, count, matches, matchCount, newWords, pool);
             }
-            DeltaCodec.interleaveUpdates(oldWords, newWords, mode, matchCount, column, offset);
+            DeltaDecoder.interleaveUpdates(oldWords, newWords, mode, matchCount, column, offset);
         }
-        DeltaCodec.finishUpdates(rows, matchCount);
+        DeltaDecoder.finishUpdates(rows, matchCount);
     }
 
     private int matchUpdates(ByteReader reader, int count, LongSet keyHashes) {
         codec.decode(reader, oldWords, 0, count, pool);
         int mode = reader.readByte();
-        if (mode == DeltaCodec.UNCHANGED) {
+        if (mode == DeltaDecoder.UNCHANGED) {
             return matchWords(count, keyHashes);
         }
         codec.decode(reader, newWords, 0, count, pool);
         int matchCount = 0;
         for (int index = 0; index < count; index++) {
-            long newWord = newWords[index] + (mode == DeltaCodec.REPLACEMENTS ? 0 : oldWords[index]);
+            long newWord = newWords[index] + (mode == DeltaDecoder.REPLACEMENTS ? 0 : oldWords[index]);
             if (keyHashes.contains(pool.hash(oldWords[index])) || keyHashes.contains(pool.hash(newWord))) {
                 matches[matchCount++] = index;
             }
@@ -123,7 +127,7 @@ public final class DeltaScanner {
     private void skipUpdateColumns(ByteReader reader, int columnCount, int count) {
         for (int remaining = columnCount; remaining > 0; remaining--) {
             gatherer.skipColumn(reader, count);
-            if (reader.readByte() != DeltaCodec.UNCHANGED) {
+            if (reader.readByte() != DeltaDecoder.UNCHANGED) {
                 gatherer.skipColumn(reader, count);
             }
         }

@@ -48,10 +48,15 @@ public final class ReadRouting {
                     ? Optional.of(ShardReader.listKeyColumns(table.definition()))
                     : Optional.empty();
         }
-        PhysicalNode node = plan.findSink(relation.id());
+        return findViewPartitionKey(relation.id(), plan);
+    }
+
+    /** Returns the columns and constants whose hash places each row of a view, if the view has them all. */
+    public static Optional<List<Expression>> findViewPartitionKey(int viewId, PhysicalPlan plan) {
+        PhysicalNode node = plan.findSink(viewId);
         if (node != null && node.operator() instanceof Operator.Sink sink) {
             for (Operator.Route route : sink.routes()) {
-                if (route.viewId() == relation.id()) {
+                if (route.viewId() == viewId) {
                     return findViewPartitionKey(sink, route, plan.getInput(node, 0));
                 }
             }

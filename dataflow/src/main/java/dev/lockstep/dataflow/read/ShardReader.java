@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.read;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -13,7 +11,6 @@ import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
-import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -21,6 +18,7 @@ import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -93,14 +91,21 @@ public final class ShardReader {
             return read(selectEarlierMissedUpdates(request));
         }
         checkTimestamp(request.timestamp());
-        return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
+        BaseTable baseTable = tables.findTableAt(request.relationId(), request.timestamp());
+        if (baseTable != null) {
+            KeyedRowReader.checkColumnsExist(baseTable, request);
+        }
+        return switch (baseTable) {
             case KeylessTable table ->
                 buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
             case KeyedTable table
             when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
             case KeyedTable table ->
                 readSource(
-                        new ViewSource(table.getRows(), listKeyColumns(table.getDefinition()), table::toTableOrder),
+                        new ViewSource(
+                                table.getRows(),
+                                listKeyColumns(table.getDefinition()),
+                                new KeyedRowReader(store, table, request)),
                         request);
             case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), request);
         };
@@ -161,16 +166,12 @@ public final class ShardReader {
     }
 
     private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
-        if (!table.isLoaded()) {
-            throw LockstepException.format(
-                    ErrorCode.UNAVAILABLE,
-                    "table \"%s\" is still being restored",
-                    table.getDefinition().name());
-        }
+
         Batch rows = new Batch(table.getDefinition().columns().size());
         long position = Math.max(request.position(), table.getFirstPosition());
         for (long limit = table.getPositionLimitAt(request.timestamp()); position < limit; position++) {
-            if (page.isFull()) {
+            // A page ends before an offloaded chunk that has yet to arrive, so that no step waits for a read.
+            if (page.isFull() || !table.prefetchChunk(position)) {
                 snapshots.renewLease(request.timestamp(), Map.of());
                 return position;
             }
@@ -188,11 +189,12 @@ public final class ShardReader {
         int position = (int) request.position();
         for (int keyCount = RANGE_ROW_COUNT; position < keys.size() && !page.isFull(); ) {
             int end = Math.min(keys.size(), position + keyCount);
-            Batch rows = new Batch(table.getDefinition().columns().size());
+            Batch rows = new Batch(table.getDefinition().getOriginalColumnCount());
             RowSnapshot.lookUp(store, table.getRows(), request.timestamp(), keys.subList(position, end), rows);
-            table.restoreExactSums(rows);
+
             if (page.tryAddRows(
-                    table.toTableOrder(rows), keyCount == 1 ? Long.MAX_VALUE : 2 * page.getMaxSizeBytes())) {
+                    new KeyedRowReader(store, table, request).apply(rows),
+                    keyCount == 1 ? Long.MAX_VALUE : 2 * page.getMaxSizeBytes())) {
                 position = end;
             } else {
                 keyCount /= RANGE_DIVISOR;
@@ -237,6 +239,11 @@ public final class ShardReader {
         RowSnapshot snapshot = snapshots.openSnapshot(table, request.timestamp());
         long position = request.position();
         boolean isCaughtUp = snapshot.catchUp();
+        Map<RowTable, RowSnapshot> openSnapshots = new HashMap<>(Map.of(table, snapshot));
+        if (source.toViewRows() instanceof KeyedRowReader reader) {
+            isCaughtUp &= reader.catchUp(snapshots);
+            openSnapshots.putAll(reader.getSnapshots());
+        }
         int rangeRowCount = RANGE_ROW_COUNT;
         while (isCaughtUp && position < RowTable.POSITION_LIMIT && (position == request.position() || !page.isFull())) {
             rows.clear();
@@ -252,7 +259,7 @@ public final class ShardReader {
         if (position == RowTable.POSITION_LIMIT) {
             return ReadPage.END;
         }
-        snapshots.renewLease(request.timestamp(), Map.of(table, snapshot));
+        snapshots.renewLease(request.timestamp(), openSnapshots);
         return position;
     }
 
@@ -283,28 +290,10 @@ public final class ShardReader {
     /** Adds all rows or none. One row, or rows without a limit, are added whatever it costs to derive them. */
     private static boolean tryAddStoredRows(ViewSource source, Batch rows, long maxAddedBytes, PageBuilder page) {
         if (rows.getRowCount() <= 1 || maxAddedBytes == Long.MAX_VALUE) {
-            return page.tryAddRows(deriveRows(source, rows), Long.MAX_VALUE);
+            return page.tryAddRows(source.deriveRows(rows), Long.MAX_VALUE);
         }
-        Batch derived = page.tryCall(() -> deriveRows(source, rows));
+        Batch derived = page.tryCall(() -> source.deriveRows(rows));
         return derived != null && page.tryAddRows(derived, maxAddedBytes);
-    }
-
-    private static Batch deriveRows(ViewSource source, Batch rows) {
-        if (rows.getRowCount() <= TableDelta.MAX_ROW_COUNT) {
-            return source.toViewRows().apply(rows);
-        }
-        Batch chunk = new Batch(rows.getColumnCount());
-        Batch derived = null;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            chunk.appendRow(rows, row, 1);
-            if (chunk.getRowCount() == TableDelta.MAX_ROW_COUNT || row == rows.getRowCount() - 1) {
-                Batch part = source.toViewRows().apply(chunk);
-                derived = derived != null ? derived : new Batch(part.getColumnCount());
-                derived.appendAll(part);
-                chunk.clear();
-            }
-        }
-        return requireNonNull(derived);
     }
 
     private void discardHistory(NavigableMap<Long, ?> valueByTimestamp) {

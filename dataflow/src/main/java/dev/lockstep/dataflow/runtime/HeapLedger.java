@@ -78,8 +78,8 @@ public final class HeapLedger {
         }
 
         /** Returns whether there is room for {@code addedBytes} that only save time. */
-        public boolean hasCacheRoom(long addedBytes) {
-            return getBudget().hasCacheRoom(addedBytes);
+        public boolean hasCacheCapacity(long addedBytes) {
+            return getBudget().hasCacheCapacity(addedBytes);
         }
 
         public void releaseAll() {

@@ -25,6 +25,7 @@ public final class OperatorContext {
     private final String stateName;
     private final long owner;
     private final List<RowTable> tables = new ArrayList<>(0);
+    private final List<RowTable> failureIndependentTables = new ArrayList<>(0);
     private final List<DeltaTable> deltaTables = new ArrayList<>(0);
     private final List<Runnable> cleanups = new ArrayList<>(0);
     private boolean isDropped;
@@ -80,6 +81,12 @@ public final class OperatorContext {
             tables.add(table);
         }
         return table;
+    }
+
+    /** Opens a table that {@link #dropState} keeps, so that it exists for as long as the operator is in a graph. */
+    public RowTable openFailureIndependentTable(String role, TableLayout layout) {
+        failureIndependentTables.add(shard.store().openTable(stateName + "/" + role, layout));
+        return failureIndependentTables.getLast();
     }
 
     public DeltaTable openDeltaTable(String role, TableLayout layout) {
@@ -153,6 +160,13 @@ public final class OperatorContext {
         deltaTables.forEach(table -> shard.store().dropDeltaTable(table.getName()));
         deltaTables.clear();
         isDropped = true;
+    }
+
+    /** Frees all tables of an operator that leaves its graph. */
+    public void dropAllState() {
+        dropState();
+        failureIndependentTables.forEach(table -> shard.store().dropTable(table.getName()));
+        failureIndependentTables.clear();
     }
 
     public boolean isDropped() {

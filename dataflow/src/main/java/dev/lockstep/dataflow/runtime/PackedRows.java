@@ -21,12 +21,19 @@ final class PackedRows {
     /** The last row's words, followed by its weight. */
     private final long[] previousWords;
 
-    private long bitIndex;
+    private long[] page = {};
+    private int wordIndex;
+    private int nextPageIndex;
+
+    /** The bits that are not yet in a page, or that have been read from one but not returned; fewer than 64. */
+    private long pendingBits;
+
+    private int pendingBitCount;
     private long rowCount;
 
     PackedRows(int width, Scratch scratch) {
         this.scratch = scratch;
-        this.charge = scratch.getHeap().openCharge(pages::clear);
+        this.charge = scratch.getHeap().openCharge(this::discardPages);
         this.previousWords = new long[width + 1];
     }
 
@@ -48,7 +55,12 @@ final class PackedRows {
         long mark = scratch.getMark();
         Batch chunk = scratch.allocateBatch(previousWords.length - 1);
         Arrays.fill(previousWords, 0);
-        bitIndex = 0;
+        if (pendingBitCount > 0) {
+            appendWord(pendingBits);
+        }
+        wordIndex = page.length;
+        pendingBits = 0;
+        pendingBitCount = 0;
         for (long remaining = rowCount; remaining > 0; remaining--) {
             for (int column = 0; column < previousWords.length; column++) {
                 long zigzag = readBits((int) readBits(LENGTH_BITS));
@@ -62,36 +74,51 @@ final class PackedRows {
         }
         scratch.release(mark);
         pages.forEach(page -> scratch.getWordArrays().returnArray(page, PAGE_WORDS));
-        pages.clear();
+        discardPages();
         charge.releaseAll();
     }
 
+    private void discardPages() {
+        pages.clear();
+        page = new long[0];
+        wordIndex = 0;
+    }
+
     private void writeBits(long bits, int bitCount) {
-        for (int written = 0; written < bitCount; ) {
-            int offset = (int) (bitIndex % Long.SIZE);
-            if (bitIndex == (long) pages.size() * PAGE_WORDS * Long.SIZE) {
-                charge.addBytes((long) PAGE_WORDS * Long.BYTES);
-                pages.add(scratch.getWordArrays().takeArray(PAGE_WORDS));
-                Arrays.fill(pages.getLast(), 0);
-            }
-            pages.getLast()[(int) (bitIndex / Long.SIZE % PAGE_WORDS)] |= bits >>> written << offset;
-            int count = Math.min(bitCount - written, Long.SIZE - offset);
-            written += count;
-            bitIndex += count;
+        pendingBits |= bits << pendingBitCount;
+        pendingBitCount += bitCount;
+        if (pendingBitCount >= Long.SIZE) {
+            appendWord(pendingBits);
+            pendingBitCount -= Long.SIZE;
+            pendingBits = bits >>> 1 >>> (bitCount - pendingBitCount - 1);
         }
     }
 
-    private long readBits(int bitCount) {
-        long bits = 0;
-        for (int read = 0; read < bitCount; ) {
-            int offset = (int) (bitIndex % Long.SIZE);
-            long wordIndex = bitIndex / Long.SIZE;
-            int count = Math.min(bitCount - read, Long.SIZE - offset);
-            long word = pages.get((int) (wordIndex / PAGE_WORDS))[(int) (wordIndex % PAGE_WORDS)];
-            bits |= ((word >>> offset) & (-1L >>> (Long.SIZE - count))) << read;
-            read += count;
-            bitIndex += count;
+    private void appendWord(long word) {
+        if (wordIndex == page.length) {
+            charge.addBytes((long) PAGE_WORDS * Long.BYTES);
+            page = scratch.getWordArrays().takeArray(PAGE_WORDS);
+            pages.add(page);
+            wordIndex = 0;
         }
-        return bits;
+        page[wordIndex++] = word;
+    }
+
+    private long readBits(int bitCount) {
+        long bits = pendingBits;
+        if (bitCount <= pendingBitCount) {
+            pendingBits >>>= bitCount;
+            pendingBitCount -= bitCount;
+            return bits & ~(-1L << bitCount);
+        }
+        if (wordIndex == page.length) {
+            page = pages.get(nextPageIndex++);
+            wordIndex = 0;
+        }
+        long word = page[wordIndex++];
+        bits |= word << pendingBitCount;
+        pendingBits = word >>> 1 >>> (bitCount - pendingBitCount - 1);
+        pendingBitCount += Long.SIZE - bitCount;
+        return bits & (-1L >>> (Long.SIZE - bitCount));
     }
 }

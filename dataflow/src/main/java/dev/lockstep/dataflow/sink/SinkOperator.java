@@ -68,7 +68,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         storedColumns = Batches.listRange(0, columns.size());
         pendingRows = isInputConsolidated() ? null : context.createAccumulator(columns.size() + 1, 0);
         if (pendingRows != null && !sink.uniqueKey().isEmpty()) {
-            pendingRows.expectUpdates(Ints.concat(Ints.toArray(sink.uniqueKey()), new int[] {columns.size()}));
+            pendingRows.expectUpdates(listRoutedKey());
         }
     }
 
@@ -131,6 +131,11 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         writer.takeDeltas(hasFailed() ? new ArrayList<>() : deltas);
     }
 
+    /** Returns the rows of one view; {@code input} is the operator that feeds this sink. */
+    public ViewSource openSource(int viewId, StreamOperator input) {
+        return createSource(getViewIds().indexOf(viewId), input);
+    }
+
     private ViewSource createSource(int route, StreamOperator input) {
         if (!sink.readsInputState()) {
             return storedViews.get(route).createSource();
@@ -166,11 +171,25 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     @Override
     public void acceptRows(Batch routedRows) {
-        if (pendingRows == null) {
+        if (pendingRows == null || areFinalUpdates(routedRows)) {
             publishRows(Updates.dropUnchanged(routedRows, scratch));
         } else {
             pendingRows.addRows(routedRows);
         }
+    }
+
+    /** A window changes each key at most once at a timestamp, so a chunk of its updates needs no consolidation. */
+    private boolean areFinalUpdates(Batch routedRows) {
+        if (!(context.getInput(0).operator() instanceof Operator.Window)
+                || sink.uniqueKey().isEmpty()) {
+            return false;
+        }
+        int[] keyColumns = listRoutedKey();
+        return Updates.areUpdates(Batches.projectColumns(routedRows, keyColumns), keyColumns.length);
+    }
+
+    private int[] listRoutedKey() {
+        return Ints.concat(Ints.toArray(sink.uniqueKey()), new int[] {storedColumns.length});
     }
 
     @Override

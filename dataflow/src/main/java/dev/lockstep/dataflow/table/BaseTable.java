@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -12,6 +13,7 @@ import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.state.StateStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     final StateStore store;
 
-    private final TableDefinition definition;
+    final List<AddedColumn> addedColumns = new ArrayList<>(0);
+    private TableDefinition definition;
     private List<Expression> defaults = List.of();
     private @Nullable TableRetention retention;
 
@@ -45,6 +48,19 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     public final TableDefinition getDefinition() {
         return definition;
+    }
+
+    /** Returns a column that ALTER TABLE has added, or throws UNDEFINED_COLUMN if that was after {@code timestamp}. */
+    public final AddedColumn getAddedColumn(int columnIndex, long timestamp) {
+        int index = columnIndex - definition.getOriginalColumnCount();
+        if (index >= addedColumns.size() || timestamp < addedColumns.get(index).getCreationTimestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "a column that the query reads was added to table \"%s\" after timestamp=%d",
+                    definition.name(),
+                    timestamp);
+        }
+        return addedColumns.get(index);
     }
 
     public abstract long getRowCount();
@@ -72,21 +88,56 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     /** Frees the working memory of {@link #applyChanges} until its next call. */
     abstract void releaseBuffers();
 
-    /** Computes the defaults that a group of inserts has left to the workers, with {@code timestamp} as {@code now()}. */
-    final void fillDefaults(ChangeList.Group inserts, long timestamp, ValuePool pool) {
-        for (int column : inserts.shape().getSetColumns()) {
-            long word = Evaluator.evaluateConstant(Expressions.bindNow(defaults.get(column), timestamp), pool);
-            boolean violatesNotNull =
-                    word == Words.NULL && !definition.columns().get(column).nullable();
-            Arrays.fill(
-                    inserts.words().getColumn(column),
-                    0,
-                    inserts.words().getRowCount(),
-                    violatesNotNull ? Words.fromError(ErrorCode.NOT_NULL_VIOLATION) : word);
+    /** Gives a group of {@code changes}, if it has inserts, the columns that its producer did not know or has left to the workers. */
+    final void completeInserts(ChangeList changes, ChangeList.Group group, ValuePool pool) {
+        if (!group.shape().getKind().isInsert()) {
+            return;
+        }
+        Batch words = changes.widenInserts(
+                        group, definition.columns().size(), column -> computeOmittedWord(column, pool))
+                .words();
+        for (int column : group.shape().getSetColumns()) {
+            Arrays.fill(words.getColumn(column), 0, words.getRowCount(), computeDefault(column, pool));
+        }
+    }
+
+    /** Returns an added column's word in an insert that lacks it. In the column's first timestamp, such an insert precedes the ALTER. */
+    private long computeOmittedWord(int column, ValuePool pool) {
+        long timestamp = store.getTimestamp();
+        AddedColumn added = getAddedColumn(column, timestamp);
+        long initialWord = added.getInitialWord(timestamp);
+        return Words.isError(initialWord) || added.getCreationTimestamp() == timestamp
+                ? pool.importWord(initialWord, store.getPool())
+                : computeDefault(column, pool);
+    }
+
+    private long computeDefault(int column, ValuePool pool) {
+        long word = Evaluator.evaluateConstant(Expressions.bindNow(defaults.get(column), store.getTimestamp()), pool);
+        return word == Words.NULL && !definition.columns().get(column).nullable()
+                ? Words.fromError(ErrorCode.NOT_NULL_VIOLATION)
+                : word;
+    }
+
+    /** Frees the added columns that are dropped in {@code activeDefinition}, which no operator reads anymore. */
+    final void freeDroppedColumns(TableDefinition activeDefinition) {
+        for (int index = 0; index < activeDefinition.addedColumnCount(); index++) {
+            if (activeDefinition
+                    .columns()
+                    .get(definition.getOriginalColumnCount() + index)
+                    .isDropped()) {
+                addedColumns.get(index).dropCells();
+            }
         }
     }
 
     final void setCatalogTable(CatalogTable table) {
+        if (!definition.equals(table.definition())) {
+            definition = table.definition();
+            releaseBuffers();
+        }
+        while (addedColumns.size() < definition.addedColumnCount()) {
+            addedColumns.add(new AddedColumn(store, table, definition.getOriginalColumnCount() + addedColumns.size()));
+        }
         defaults = table.defaults();
         TableRetention newRetention = table.retention();
         if (!Objects.equals(retention, newRetention)) {

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import com.google.common.collect.Iterables;
-import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.StatementChanges;
@@ -36,7 +34,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,8 +69,6 @@ public final class BaseTables {
     private final List<Share> shares = new ArrayList<>();
     private ByteWriter ownShares = new ByteWriter();
     private List<Catalog> lastCatalogs = List.of(Catalog.EMPTY);
-    private boolean editsKeylessTable;
-    private boolean isLoaded;
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, boolean hasPermanentOverflows, Runnable loader) {}
@@ -104,6 +99,9 @@ public final class BaseTables {
             if (catalog.findRelation(tableId) instanceof CatalogTable stored) {
                 BaseTable opened = tables.computeIfAbsent(tableId, _ -> createTable(stored.definition()));
                 opened.setCatalogTable(stored);
+                if (catalogs.getFirst().findRelation(tableId) instanceof CatalogTable active) {
+                    opened.freeDroppedColumns(active.definition());
+                }
                 if (stored.retention() != null) {
                     expiringTables.put(tableId, opened);
                 }
@@ -112,6 +110,7 @@ public final class BaseTables {
             BaseTable table = Objects.requireNonNull(tables.remove(tableId));
             table.discardExpiryQueue();
             table.drop();
+            table.addedColumns.forEach(AddedColumn::dropCells);
             droppedTables.put(tableId, new DroppedTable(table, store.getTimestamp()));
         }
     }
@@ -157,7 +156,7 @@ public final class BaseTables {
      * @param writerByShard is asked only for other shards that get any changes
      */
     public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
-        if (shardCount == 1 && skipCount == 0 && isLoaded() && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
+        if (shardCount == 1 && skipCount == 0 && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
             shares.add(new Share(order, segment.hasPermanentOverflows(), () -> segment.appendTo(pending, codec, pool)));
             return;
         }
@@ -196,34 +195,20 @@ public final class BaseTables {
         return changes.retainIn(buffers);
     }
 
-    /** Adds changes to the step. Those of equal order apply in the order of these calls. */
-    public void addChanges(RoutedChanges changes) {
-        editsKeylessTable |= changes.editsKeylessTable();
-        shares.add(new Share(
-                changes.order(), changes.hasPermanentOverflows(), () -> changes.appendTo(pending, codec, pool)));
-    }
-
-    /** Returns whether a restore has loaded all rows of the keyless tables. */
-    public boolean isLoaded() {
-        isLoaded = isLoaded || streamKeylessTables().allMatch(KeylessTable::isLoaded);
-        return isLoaded;
-    }
-
-    /**
-     * Returns whether {@link #apply} would need rows that a restore has not loaded yet.
-     *
-     * @param inbox what {@link #receive} is about to get; it is consumed
-     */
-    public boolean needsMissingRows(List<ByteReader> inbox) {
-        boolean hasEdit = editsKeylessTable;
-        for (ByteReader reader : Iterables.concat(inbox, List.of(readOwnShares()))) {
-            while (reader.hasRemaining()) {
-                hasEdit |= RoutedChanges.readFrom(reader).editsKeylessTable();
+    /** Gives the inserts of {@code changes}, whose handles are in {@code changePool}, a word for each column of their tables. */
+    public void completeInserts(ChangeList changes, ValuePool changePool) {
+        for (ChangeList.Group group : changes.getGroups()) {
+            BaseTable table = tables.get(group.shape().getTableId());
+            if (table != null) {
+                table.completeInserts(changes, group, changePool);
             }
         }
-        return hasEdit
-                ? !isLoaded()
-                : streamKeylessTables().anyMatch(table -> table.mayExpireMissingRows(store.getTimestamp()));
+    }
+
+    /** Adds changes to the step. Those of equal order apply in the order of these calls. */
+    public void addChanges(RoutedChanges changes) {
+        shares.add(new Share(
+                changes.order(), changes.hasPermanentOverflows(), () -> changes.appendTo(pending, codec, pool)));
     }
 
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
@@ -245,7 +230,6 @@ public final class BaseTables {
         }
         shares.clear();
         buffers.clear();
-        editsKeylessTable = false;
         ownShares = ownShares.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter() : ownShares;
         ownShares.clear();
         if (pending.getChangeCount() > 0) {
@@ -257,10 +241,6 @@ public final class BaseTables {
         while (bufferedTables.size() > MAX_BUFFERED_TABLE_COUNT) {
             bufferedTables.removeFirst().releaseBuffers();
         }
-    }
-
-    private Stream<KeylessTable> streamKeylessTables() {
-        return tables.values().stream().filter(KeylessTable.class::isInstance).map(KeylessTable.class::cast);
     }
 
     private void receiveLargeOwnShares() {
@@ -276,6 +256,7 @@ public final class BaseTables {
 
     private void forgetDroppedTables() {
         while (!droppedTables.isEmpty() && droppedTables.firstEntry().getValue().timestamp() < store.getDropHorizon()) {
+            droppedTables.firstEntry().getValue().table().addedColumns.forEach(AddedColumn::releaseInitialWord);
             creationTimestamps.remove(droppedTables.pollFirstEntry().getKey());
         }
     }
@@ -290,12 +271,7 @@ public final class BaseTables {
      * transaction often lead to the same rows of a join, which are then still cached.
      */
     private void applyPending(ApplyContext context) {
-        for (ChangeList.Group group : pending.getGroups()) {
-            BaseTable table = tables.get(group.shape().getTableId());
-            if (table != null && group.shape().getKind() == ChangeKind.INSERT) {
-                table.fillDefaults(group, context.timestamp(), pool);
-            }
-        }
+        completeInserts(pending, pool);
         Map<Integer, TableChanges> changesByTable = new TreeMap<>();
         TableChanges[] changesByGroup = pending.getGroups().stream()
                 .map(group ->

@@ -26,7 +26,7 @@ final class ChangeRouter {
     private static final int NO_SHARD = -2;
 
     /** Most values only pass through, so they stay out of the shard's large pool, where each would miss the cache. */
-    private final ValuePool pool = new ValuePool();
+    private final ValuePool pool = ValuePool.createPassThrough();
 
     private final ColumnCodec codec = new ColumnCodec();
     private final ChangeList source = new ChangeList();
@@ -126,20 +126,9 @@ final class ChangeRouter {
     }
 
     private void writeShare(ByteWriter writer) {
-        int start = writer.writeBoolean(editsKeylessTable()).writeInt(0).getSize();
+        int start = writer.writeInt(0).getSize();
         share.encode(codec, pool, writer);
         LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
-    }
-
-    private boolean editsKeylessTable() {
-        for (ChangeList.Group group : share.getGroups()) {
-            if (group.shape().getKind().isBroadcast()
-                    && !group.words().isEmpty()
-                    && tableById.apply(group.shape().getTableId()) instanceof KeylessTable) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void assignChanges(int[] rows, int from, int to) {

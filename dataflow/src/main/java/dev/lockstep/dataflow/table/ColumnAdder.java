@@ -10,7 +10,7 @@ import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.FixedPoint;
 import org.jspecify.annotations.Nullable;
 
-/** Adds amounts to the cells of one column. A sum that does not fit is an error; NULL and errors absorb any amount. */
+/** Adds amounts to the cells of one column. A sum that does not fit is an error; a cell that is NULL or an error stays unchanged. */
 public final class ColumnAdder {
     private final DataType type;
     private final ValuePool pool;

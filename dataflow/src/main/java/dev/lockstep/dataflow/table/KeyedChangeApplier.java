@@ -143,7 +143,7 @@ final class KeyedChangeApplier {
         for (int column : group.setColumns()) {
             long[] words = columns[wordIndex++];
             for (int index = 0; index < count; index++) {
-                long cell = rows.get(updatedRows[index], column);
+                long cell = table.getCell(updatedRows[index], column);
                 long word = context.isAssignable(cell) ? words[sourceRows[index]] : cell;
                 writer.replaceCell(updatedRows[index], column, firstDeltaRow + 2 * index, cell, word);
             }
@@ -153,11 +153,11 @@ final class KeyedChangeApplier {
             ColumnAdder adder = group.adders()[addIndex];
             long[] amounts = columns[wordIndex++];
             for (int index = 0; index < count; index++) {
-                long cell = rows.get(updatedRows[index], column);
+                long cell = table.getCell(updatedRows[index], column);
                 long amount = amounts[sourceRows[index]];
                 long sum = adder.add(cell, amount);
                 if (sum == OverflowSums.OVERFLOW && !context.hasPermanentOverflows()) {
-                    sum = table.getOverflowSums().addAmount(updatedRows[index], column, adder.getType(), amount);
+                    sum = table.getOverflowSums().addAmount(updatedRows[index], column, cell, adder.getType(), amount);
                 }
                 writer.replaceCell(updatedRows[index], column, firstDeltaRow + 2 * index, cell, sum);
             }
@@ -202,8 +202,7 @@ final class KeyedChangeApplier {
                 for (; row != RowTable.ABSENT && count < chunkRows.length; row = rows.getNextRow(row + 1)) {
                     chunkRows[count++] = row;
                 }
-                chunk.clear();
-                rows.readRows(chunkRows, count, chunk);
+                table.readRows(chunkRows, count, chunk);
                 selector.selectRows(table.toTableOrder(chunk));
                 applyToSelection(group, selector.getMatches(), chunkRows, context);
                 if (group.kind() == ChangeKind.UPDATE_WHERE) {
@@ -236,7 +235,7 @@ final class KeyedChangeApplier {
 
     private long[] loadRuleRow(int row) {
         for (int column = 0; column < width; column++) {
-            ruleRow[column] = rows.get(row, table.getStoredColumn(column));
+            ruleRow[column] = table.getCell(row, table.toStoredColumn(column));
         }
         return ruleRow;
     }
@@ -274,7 +273,7 @@ final class KeyedChangeApplier {
 
     private int[] toStoredColumns(List<Integer> tableColumns) {
         int[] storedColumns = new int[tableColumns.size()];
-        Arrays.setAll(storedColumns, index -> table.getStoredColumn(tableColumns.get(index)));
+        Arrays.setAll(storedColumns, index -> table.toStoredColumn(tableColumns.get(index)));
         return storedColumns;
     }
 }

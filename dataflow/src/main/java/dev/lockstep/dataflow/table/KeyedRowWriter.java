@@ -11,6 +11,7 @@ final class KeyedRowWriter {
     private final KeyedTable table;
     private final RowTable rows;
     private final int keyWidth;
+    private final int originalWidth;
     private final TableDelta delta;
     private final Batch deltaRows;
 
@@ -24,7 +25,8 @@ final class KeyedRowWriter {
         this.table = table;
         rows = table.getRows();
         keyWidth = rows.getLayout().keyWidth();
-        deltaRows = new Batch(rows.getLayout().getWidth(), TableDelta.MAX_ROW_COUNT);
+        originalWidth = rows.getLayout().getWidth();
+        deltaRows = new Batch(table.getDefinition().columns().size(), TableDelta.MAX_ROW_COUNT);
         deltaColumns = new long[deltaRows.getColumnCount()][];
         Arrays.setAll(deltaColumns, column -> deltaRows.getColumn(table.getTableColumn(column)));
         delta = new TableDelta(table.getDefinition().id(), deltaRows, this::computePosition);
@@ -38,7 +40,7 @@ final class KeyedRowWriter {
             long word = columns[table.getTableColumn(column)][sourceRow];
             deltaColumns[column][index] = word;
             if (column >= keyWidth) {
-                rows.set(row, column, word);
+                table.setCell(row, column, word);
             }
         }
         if (table.getRetentionColumn() >= 0) {
@@ -53,7 +55,7 @@ final class KeyedRowWriter {
         addDeltaRow(1);
         long address = rows.getAddress(row);
         for (int column = 0; column < deltaColumns.length; column++) {
-            long word = Memory.getWord(address, column);
+            long word = column < originalWidth ? Memory.getWord(address, column) : table.getCell(row, column);
             long[] words = deltaColumns[column];
             words[index] = word;
             words[index + 1] = word;
@@ -68,13 +70,16 @@ final class KeyedRowWriter {
     int beginUpdates(int[] updatedRows, int count) {
         int offset = deltaRows.getRowCount();
         rows.getAddresses(updatedRows, count, addresses);
-        for (int column = 0; column < deltaColumns.length; column++) {
+        for (int column = 0; column < originalWidth; column++) {
             long[] words = deltaColumns[column];
             for (int index = 0; index < count; index++) {
                 long word = Memory.getWord(addresses[index], column);
                 words[offset + 2 * index] = word;
                 words[offset + 2 * index + 1] = word;
             }
+        }
+        if (originalWidth < deltaColumns.length) {
+            copyAddedColumns(offset, count);
         }
         System.arraycopy(
                 Updates.createBatch(deltaColumns, count).getWeights(), 0, deltaRows.getWeights(), offset, 2 * count);
@@ -95,7 +100,7 @@ final class KeyedRowWriter {
         if (word != oldWord) {
             releaseCell(row, column, oldWord);
 
-            rows.set(row, column, word);
+            table.setCell(row, column, word);
             int tableColumn = table.getTableColumn(column);
             delta.markColumnChanged(tableColumn);
             if (tableColumn == table.getRetentionColumn()) {
@@ -107,10 +112,10 @@ final class KeyedRowWriter {
     void deleteRow(int row) {
         int index = addDeltaRow(-1);
         for (int column = 0; column < deltaColumns.length; column++) {
-            deltaColumns[column][index] = rows.get(row, column);
+            deltaColumns[column][index] = table.getCell(row, column);
             releaseCell(row, column, deltaColumns[column][index]);
         }
-        rows.remove(row);
+        table.removeRow(row);
         delta.markInsertOrDelete();
     }
 
@@ -123,6 +128,24 @@ final class KeyedRowWriter {
 
     void flush(ApplyContext context) {
         delta.flush(context.consumer());
+    }
+
+    /** Reads the added columns of {@code count} updates, whose keys are in the delta from row {@code offset} on. */
+    private void copyAddedColumns(int offset, int count) {
+        long[][] keyColumns = new long[keyWidth][count];
+        for (int column = 0; column < keyWidth; column++) {
+            for (int index = 0; index < count; index++) {
+                keyColumns[column][index] = deltaColumns[column][offset + 2 * index];
+            }
+        }
+        int[] rowIds = new int[count];
+        long[] words = new long[count];
+        for (int column = originalWidth; column < deltaColumns.length; column++) {
+            table.addedColumns.get(column - originalWidth).readWords(keyColumns, count, rowIds, words);
+            for (int index = 0; index < 2 * count; index++) {
+                deltaColumns[column][offset + index] = words[index / 2];
+            }
+        }
     }
 
     private void releaseCell(int row, int column, long oldWord) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table with a primary key, hashed on that key. A stored row has the key's columns first and then the others in table
- * order. Keys are stored {@linkplain KeyNormalizer normalized}.
+ * order. Keys are stored {@linkplain KeyNormalizer normalized}. {@link AddedColumn}s keep their indexes, but are stored apart.
  */
 public final class KeyedTable extends BaseTable {
 
@@ -25,6 +25,7 @@ public final class KeyedTable extends BaseTable {
     private final int[] tableColumnByStored;
     private final int[] storedColumnByTable;
     private final KeyNormalizer keyNormalizer;
+    private final long[] cellKey;
     private final OverflowSums overflowSums;
     private @Nullable KeyedRowWriter writer;
     private @Nullable KeyedChangeApplier applier;
@@ -32,7 +33,7 @@ public final class KeyedTable extends BaseTable {
     KeyedTable(StateStore store, TableDefinition definition) {
         super(store, definition);
         int[] key = Ints.toArray(definition.primaryKey());
-        int columnCount = definition.columns().size();
+        int columnCount = definition.getOriginalColumnCount();
         IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(key, column));
         tableColumnByStored = Ints.concat(key, others.toArray());
         storedColumnByTable = new int[columnCount];
@@ -42,6 +43,7 @@ public final class KeyedTable extends BaseTable {
         rows = store.openTable(getStateName(definition.id()), key.length > 1 ? layout.withGroupWidth(1) : layout);
         rows.allowPatches();
         keyNormalizer = new KeyNormalizer(definition);
+        cellKey = new long[key.length];
         overflowSums = new OverflowSums(store, definition.id(), rows);
     }
 
@@ -50,15 +52,65 @@ public final class KeyedTable extends BaseTable {
         return rows;
     }
 
-    /** Returns the column of {@link #getRows} that holds a column of the table. */
+    /** Returns the column of {@link #getRows} that holds an original column of the table. */
     public int getStoredColumn(int tableColumn) {
         return storedColumnByTable[tableColumn];
     }
 
+    /** Returns the index of any column of the table in stored order. */
+    int toStoredColumn(int tableColumn) {
+        return tableColumn < storedColumnByTable.length ? storedColumnByTable[tableColumn] : tableColumn;
+    }
+
+    /** Sets {@code storedRows}, which has all columns of the table in stored order, to the current rows {@code rowIds[0..count)}. */
+    public void readRows(int[] rowIds, int count, Batch storedRows) {
+        storedRows.clear();
+        storedRows.ensureCapacity(count);
+        long[][] columns = storedRows.getColumns();
+        rows.readRows(
+                rowIds,
+                count,
+                new Batch(Arrays.copyOf(columns, storedColumnByTable.length), storedRows.getWeights(), 0));
+        storedRows.setRowCount(count);
+        for (int index = 0; index < addedColumns.size(); index++) {
+            addedColumns
+                    .get(index)
+                    .readWords(columns, count, new int[count], columns[storedColumnByTable.length + index]);
+        }
+    }
+
+    long getCell(int row, int storedColumn) {
+        int addedIndex = storedColumn - storedColumnByTable.length;
+        return addedIndex < 0
+                ? rows.get(row, storedColumn)
+                : addedColumns.get(addedIndex).getWord(loadKey(row));
+    }
+
+    void setCell(int row, int storedColumn, long word) {
+        int addedIndex = storedColumn - storedColumnByTable.length;
+        if (addedIndex < 0) {
+            rows.set(row, storedColumn, word);
+        } else {
+            addedColumns.get(addedIndex).setWord(loadKey(row), word);
+        }
+    }
+
+    void removeRow(int row) {
+        for (AddedColumn column : addedColumns) {
+            column.removeCell(loadKey(row));
+        }
+        rows.remove(row);
+    }
+
+    private long[] loadKey(int row) {
+        Arrays.setAll(cellKey, column -> rows.get(row, column));
+        return cellKey;
+    }
+
     /** Returns stored rows with their columns in table order, without copying them. */
     public Batch toTableOrder(Batch storedRows) {
-        long[][] columns = new long[storedColumnByTable.length][];
-        Arrays.setAll(columns, column -> storedRows.getColumn(storedColumnByTable[column]));
+        long[][] columns = new long[storedRows.getColumnCount()][];
+        Arrays.setAll(columns, column -> storedRows.getColumn(toStoredColumn(column)));
         return new Batch(columns, storedRows.getWeights(), storedRows.getRowCount());
     }
 
@@ -102,11 +154,10 @@ public final class KeyedTable extends BaseTable {
     public void scanRange(long fromPosition, long toPosition, Consumer<Batch> consumer) {
         IntArrayList found = new IntArrayList();
         rows.scanRange(fromPosition, Math.min(toPosition, RowTable.POSITION_LIMIT), found);
-        Batch chunk = new Batch(storedColumnByTable.length, found.isEmpty() ? 0 : TableDelta.MAX_ROW_COUNT);
+        Batch chunk = new Batch(getDefinition().columns().size(), found.isEmpty() ? 0 : TableDelta.MAX_ROW_COUNT);
         for (int from = 0; from < found.size(); from += TableDelta.MAX_ROW_COUNT) {
             int count = Math.min(TableDelta.MAX_ROW_COUNT, found.size() - from);
-            chunk.clear();
-            rows.readRows(Arrays.copyOfRange(found.elements(), from, from + count), count, chunk);
+            readRows(Arrays.copyOfRange(found.elements(), from, from + count), count, chunk);
             consumer.accept(toTableOrder(chunk));
         }
     }
@@ -120,7 +171,7 @@ public final class KeyedTable extends BaseTable {
     }
 
     int getTableColumn(int storedColumn) {
-        return tableColumnByStored[storedColumn];
+        return storedColumn < tableColumnByStored.length ? tableColumnByStored[storedColumn] : storedColumn;
     }
 
     /** Returns the key columns of a group of changes that name a key, after normalizing them in place. */

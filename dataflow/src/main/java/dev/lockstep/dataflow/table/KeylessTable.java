@@ -5,23 +5,26 @@ import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
-import dev.lockstep.state.chunk.MissingChunks;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +38,17 @@ public final class KeylessTable extends BaseTable {
     private static final int MAX_CHUNK_VALUE_BYTES = 4 << 20;
 
     private final ChunkLog log;
-    private final int[] timestampColumns;
+
     private final ColumnCodec codec = new ColumnCodec();
+    private final BlockCodec decoder = new BlockCodec();
     private final ByteWriter chunkWriter = new ByteWriter();
 
-    private final Batch loadedRows;
+    private Batch loadedRows;
     private @Nullable TableDelta delta;
     private long deltaSequence;
 
-    /** The chunks that were not loaded when the expiry queue was last given any. */
-    private MissingChunks unscheduledChunks = MissingChunks.NONE;
+    /** By first sequence number, the ends of the offloaded runs that the expiry queue has as one entry, its complement. */
+    private final Long2LongMap scheduledRunEnds = new Long2LongOpenHashMap();
 
     /** What a scan does to a row. */
     private enum Verdict {
@@ -61,10 +65,7 @@ public final class KeylessTable extends BaseTable {
     KeylessTable(StateStore store, TableDefinition definition) {
         super(store, definition);
         log = store.openLog(getStateName(definition.id()));
-        timestampColumns = IntStream.range(0, definition.columns().size())
-                .filter(column ->
-                        isTimestamp(definition.columns().get(column).type().kind()))
-                .toArray();
+        log.setCompressorFactory(ChunkCompressor::new);
 
         loadedRows = new Batch(definition.columns().size());
     }
@@ -77,16 +78,6 @@ public final class KeylessTable extends BaseTable {
     @Override
     public long getSizeBytes() {
         return log.getSizeBytes();
-    }
-
-    /** Returns whether a restore has loaded all rows. Until then they cannot be read, scanned or edited. */
-    public boolean isLoaded() {
-        return log.getMissingChunks().isEmpty();
-    }
-
-    /** Returns whether a row that is not loaded yet may expire at {@code timestamp}. */
-    boolean mayExpireMissingRows(long timestamp) {
-        return !isLoaded() && log.getMissingChunks().minSortKey() <= getCutoff(timestamp);
     }
 
     /** Returns a position below which no readable timestamp has rows. */
@@ -126,6 +117,11 @@ public final class KeylessTable extends BaseTable {
         }
     }
 
+    /** Starts reading the rows at a position, and returns whether {@link #readChunk} would not have to wait for them. */
+    public boolean prefetchChunk(long position) {
+        return log.prefetchChunk(position);
+    }
+
     /** Appends the rows that were at a position at a readable timestamp. */
     public void readChunk(long position, long timestamp, Batch rows) {
         readChunk(position, timestamp, rows, store.getPool());
@@ -150,9 +146,25 @@ public final class KeylessTable extends BaseTable {
 
     private void readChunk(long position, long timestamp, Batch rows, ValuePool pool) {
         Chunk chunk = log.read(position, timestamp);
-        if (!chunk.isEmpty()) {
-            codec.decodeBatch(new ByteReader(chunk.bytes()), rows, pool);
+        if (chunk.isEmpty()) {
+            return;
         }
+        ByteReader reader = new ByteReader(chunk.bytes());
+        int offset = rows.getRowCount();
+        int end = offset + reader.readVarintAsInt();
+        rows.ensureCapacity(end);
+        // A chunk has the columns that existed when it was written, followed by its weights, which are all 1.
+        for (int column = 0; column < rows.getColumnCount(); column++) {
+            if (reader.hasRemaining()) {
+                decoder.decodeColumn(reader, rows.getColumn(column), offset, end - offset, pool);
+            }
+            if (!reader.hasRemaining()) {
+                long word = getAddedColumn(column, store.getTimestamp()).getInitialWord(timestamp);
+                Arrays.fill(rows.getColumn(column), offset, end, pool.importWord(word, store.getPool()));
+            }
+        }
+        Arrays.fill(rows.getWeights(), offset, end, 1);
+        rows.setRowCount(end);
     }
 
     @Override
@@ -192,12 +204,13 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
-        scheduleChunks(
-                queue,
-                unscheduledChunks.fromSequence(),
-                Math.min(unscheduledChunks.toSequence(), log.getMissingChunks().fromSequence()));
+
         while (queue.hasDueEntry(cutoff)) {
             long sequence = queue.removeFirst();
+            if (sequence < 0) {
+                scheduleChunks(queue, ~sequence, scheduledRunEnds.remove(~sequence));
+                continue;
+            }
             Batch kept = editChunk(
                     sequence,
                     loadChunk(sequence),
@@ -211,7 +224,14 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void fillExpiryQueue(ExpiryQueue queue, int column) {
-        scheduleChunks(queue, log.getFirstSequence(), log.getSequenceLimit());
+        scheduledRunEnds.clear();
+        log.forEachRange((fromSequence, toSequence, minSortKey) -> {
+            boolean isRun = toSequence > fromSequence + 1;
+            queue.add(Math.min(minSortKey, getInitialTime()), isRun ? ~fromSequence : fromSequence);
+            if (isRun) {
+                scheduledRunEnds.put(fromSequence, toSequence);
+            }
+        });
     }
 
     @Override
@@ -241,17 +261,23 @@ public final class KeylessTable extends BaseTable {
         ByteReader reader =
                 new ByteReader(log.read(sequence, store.getTimestamp()).bytes());
         long[] words = new long[reader.readVarintAsInt()];
-        codec.decode(reader, words, 0, words.length, store.getPool());
+        decoder.decodeColumn(reader, words, 0, words.length, store.getPool());
         return words[0];
     }
 
     private void scheduleChunks(ExpiryQueue queue, long fromSequence, long toSequence) {
         for (long sequence = fromSequence; sequence < toSequence; sequence++) {
             if (log.getRowCount(sequence) > 0) {
-                queue.add(log.getSortKey(sequence), sequence);
+                queue.add(Math.min(log.getSortKey(sequence), getInitialTime()), sequence);
             }
         }
-        unscheduledChunks = log.getMissingChunks();
+    }
+
+    /** Returns the initial value of an added retention column, which the sort keys of older chunks do not cover. */
+    private long getInitialTime() {
+        int addedIndex = getRetentionColumn() - getDefinition().getOriginalColumnCount();
+        long word = addedIndex < 0 ? Words.NULL : addedColumns.get(addedIndex).getInitialWord(store.getTimestamp());
+        return Words.isInline(word) ? word : Long.MAX_VALUE;
     }
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
@@ -342,8 +368,11 @@ public final class KeylessTable extends BaseTable {
             return Chunk.EMPTY;
         }
         long earliestTime = Long.MAX_VALUE;
-        for (int column : timestampColumns) {
-            earliestTime = Math.min(earliestTime, findEarliestTime(rows, column));
+        List<Column> columns = getDefinition().columns();
+        for (int column = 0; column < columns.size(); column++) {
+            if (isTimestamp(columns.get(column).type().kind())) {
+                earliestTime = Math.min(earliestTime, findEarliestTime(rows, column));
+            }
         }
         chunkWriter.clear();
         codec.encodeBatch(rows, store.getPool(), chunkWriter);
@@ -371,6 +400,7 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void releaseBuffers() {
+        loadedRows = new Batch(getDefinition().columns().size());
         delta = null;
     }
 

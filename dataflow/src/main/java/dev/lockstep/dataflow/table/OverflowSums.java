@@ -45,8 +45,7 @@ public final class OverflowSums {
     }
 
     /** Adds {@code amount} to a cell that has overflowed or overflows now, and returns the cell's new word. */
-    long addAmount(int row, int column, DataType type, long amount) {
-        long cell = rows.get(row, column);
+    long addAmount(int row, int column, long cell, DataType type, long amount) {
         long oldSum = cell == OVERFLOW ? findSum(row, column) : cell;
         if (oldSum == OVERFLOW) {
             return OVERFLOW;

@@ -30,7 +30,7 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
             }
         }
         Batch rows = new Batch(table.getDefinition().columns().size());
-        keyedTable.getRows().readRows(rowIds, foundCount, rows);
+        keyedTable.readRows(rowIds, foundCount, rows);
         keyedTable.restoreExactSums(rows);
         consumer.acceptRows(keyedTable.toTableOrder(rows), pool);
     }

@@ -87,7 +87,10 @@ public final class Calls {
                 yield new Call(function, keys, DataType.BOOLEAN);
             }
             case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
-                new Call(function, alignOperands(function, arguments), DataType.BOOLEAN);
+                new Call(
+                        function,
+                        Lists.transform(alignOperands(function, arguments), Coercions::checkOrdered),
+                        DataType.BOOLEAN);
             case GREATEST, LEAST -> bindExtremum(function, arguments);
             case CONCATENATE -> bindOverload(function, convertConcatenationOperands(arguments));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> bindArithmetic(function, arguments);
@@ -124,6 +127,11 @@ public final class Calls {
 
     /** Returns an expression whose words are equal exactly when the values of {@code key} are equal in SQL. */
     public static Expression normalizeKey(Expression key) {
+        if (key.type().isArray()
+                && !WordComparator.forType(key.type().getElementType()).isEqualityIdentity()) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "comparing values of type %s is not supported", key.type());
+        }
         boolean isNormalized = WordComparator.forType(key.type()).isEqualityIdentity()
                 || (key instanceof Call call && call.function() == ScalarFunction.NORMALIZE);
         return isNormalized
@@ -217,6 +225,7 @@ public final class Calls {
 
     private static Expression bindExtremum(ScalarFunction function, List<Expression> operands) {
         return Coercions.unify(operands, function.name()).stream()
+                .map(Coercions::checkOrdered)
                 .reduce((left, right) -> ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type())))
                 .orElseThrow(() -> OverloadResolver.createUndefinedError(function.getDisplayName(), List.of()));
     }

@@ -12,7 +12,10 @@ import dev.lockstep.expression.Expression.Cast;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -50,6 +53,12 @@ public final class Coercions {
     public static boolean canCoerce(DataType source, DataType target, CoercionContext context) {
         TypeKind sourceKind = source.kind();
         TypeKind targetKind = target.kind();
+        if (source.isArray() || target.isArray()) {
+            return source.equals(target)
+                    || sourceKind == TypeKind.UNKNOWN
+                    || (context == CoercionContext.EXPLICIT && source.isText() && target.isText())
+                    || haveSameText(source, target);
+        }
         boolean isImplicit = sourceKind == TypeKind.UNKNOWN
                 || (source.isText() && target.isText())
                 || TypeCategory.isWidening(sourceKind, targetKind);
@@ -63,6 +72,19 @@ public final class Coercions {
                         || source.isText()
                         || EnumSet.of(sourceKind, targetKind).equals(EnumSet.of(TypeKind.BOOLEAN, TypeKind.INTEGER));
         };
+    }
+
+    /** Gives {@code operand} another type of the same kind, without checking its value. */
+    public static Expression relabel(Expression operand, DataType target) {
+        return ConstantFolder.foldNode(new Cast(operand, target));
+    }
+
+    /** Throws for an array, whose text does not sort as its elements do. */
+    public static Expression checkOrdered(Expression operand) {
+        if (operand.type().isArray()) {
+            throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the order of arrays is not supported");
+        }
+        return operand;
     }
 
     /** Converts the operand of {@code construct}, such as WHERE or AND, to boolean. */
@@ -123,6 +145,8 @@ public final class Coercions {
         for (Expression operand : operands) {
             if (operand instanceof Literal literal && literal.value() == null && !common.isText()) {
                 resolved.add(new Literal(null, common));
+            } else if (common.derived() != null) {
+                resolved.add(convert(operand, common));
             } else {
                 resolved.add(
                         operand.type().kind() == TypeKind.UNKNOWN ? coerceToKind(operand, common.kind()) : operand);
@@ -156,7 +180,10 @@ public final class Coercions {
             return operand;
         }
         if (operand instanceof Parameter parameter && operand.type().kind() == TypeKind.UNKNOWN) {
-            return convert(new Parameter(parameter.index(), DataType.of(target.kind())), target);
+            return convert(new Parameter(parameter.index(), target.withoutModifiers()), target);
+        }
+        if (target.isArray() && target.equals(DataType.arrayOf(target.getElementType()))) {
+            return convertToArray(operand, target);
         }
         if (operand instanceof Literal(String text, DataType source) && source.kind() == TypeKind.UNKNOWN) {
             if (target.kind() == TypeKind.TIMESTAMPTZ) {
@@ -172,6 +199,29 @@ public final class Coercions {
                     value instanceof Long integer && !target.isInteger() ? BigDecimal.valueOf(integer) : value, target);
         }
         return SessionZones.foldWithoutZone(new Cast(operand, target));
+    }
+
+    private static Expression convertToArray(Expression operand, DataType target) {
+        if (operand instanceof Literal(String text, DataType _)
+                && !target.getElementType().equals(DataType.TIMESTAMPTZ)) {
+            return new Literal(ArrayText.normalizeArray(text, target.getElementType(), SqlTimeZone.UTC), target);
+        } else if (operand instanceof Literal || operand instanceof Parameter || haveSameText(operand.type(), target)) {
+            return relabel(operand, target);
+        }
+        throw LockstepException.format(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "a cast from %s to %s is supported only for constants",
+                operand.type(),
+                target);
+    }
+
+    /** Returns whether an array keeps its text format when it becomes one of type {@code target}. */
+    private static boolean haveSameText(DataType source, DataType target) {
+        return source.isArray()
+                && target.isArray()
+                && (target.getElementType().isInteger()
+                        || target.getElementType().isText())
+                && canCoerce(source.getElementType(), target.getElementType(), CoercionContext.IMPLICIT);
     }
 
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */
@@ -194,6 +244,9 @@ public final class Coercions {
         }
         if (left.kind() == TypeKind.UNKNOWN) {
             return right;
+        }
+        if (left.isArray()) {
+            return haveSameText(left, right) ? right : left;
         }
         TypeKind kind = TypeCategory.isWidening(left.kind(), right.kind()) ? right.kind() : left.kind();
         if (kind == TypeKind.NUMERIC && left.isFixedPoint() && right.isFixedPoint()) {

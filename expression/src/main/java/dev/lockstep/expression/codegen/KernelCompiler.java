@@ -30,8 +30,11 @@ public final class KernelCompiler {
             return interpret(predicate, projections, pool);
         }
         ConstantTable constants = new ConstantTable();
+        StringBuilder row = new StringBuilder();
+        ExpressionEmitter emitter = new ExpressionEmitter(row, index -> "in" + index + "[row]", constants);
+        emitRow(predicate, projections, emitter, row);
         String source =
-                formatLoop(declareColumns(expressions, projections.size()), emitRow(predicate, projections, constants));
+                formatLoop(declareColumns(expressions, projections.size()) + emitter.declareCaches(), row.toString());
         return new GeneratedKernel(ClassCompiler.createInstance(Loop.class, source), constants.retainWords(pool), pool);
     }
 
@@ -87,9 +90,8 @@ public final class KernelCompiler {
                 .collect(Collectors.joining());
     }
 
-    private static String emitRow(Expression predicate, List<Expression> projections, ConstantTable constants) {
-        StringBuilder source = new StringBuilder();
-        ExpressionEmitter emitter = new ExpressionEmitter(source, index -> "in" + index + "[row]", constants);
+    private static void emitRow(
+            Expression predicate, List<Expression> projections, ExpressionEmitter emitter, StringBuilder source) {
         source.append("""
                 long condition = %s;
                 if (condition != 1L) {
@@ -101,7 +103,6 @@ public final class KernelCompiler {
             source.append(
                     "out%s[outputCount] = %s;\n".formatted(index, emitter.emitExpression(projections.get(index))));
         }
-        return source.toString();
     }
 
     private record GeneratedKernel(Loop loop, long[] constants, ValuePool pool) implements Kernel {

@@ -1,5 +1,7 @@
 package dev.lockstep.expression.function;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.core.ErrorCode;
@@ -59,6 +61,10 @@ enum DateTimePattern {
     private static final int MAX_SPELLING_LENGTH = 5;
     private static final Map<String, DateTimePattern> BY_SPELLING = indexBySpelling();
 
+    private static final int MAX_CACHED_LENGTH = 100;
+    private static final Cache<String, List<Token>> TOKENS_BY_TEMPLATE =
+            Caffeine.newBuilder().maximumSize(1_000).executor(Runnable::run).build();
+
     private final int digitCount;
     private final ImmutableList<String> spellings;
 
@@ -89,6 +95,12 @@ enum DateTimePattern {
 
     static List<Token> parseTemplate(String template) {
         TextLimits.checkTemplateLength(template);
+        return template.length() > MAX_CACHED_LENGTH
+                ? splitTemplate(template)
+                : TOKENS_BY_TEMPLATE.get(template, _ -> List.copyOf(splitTemplate(template)));
+    }
+
+    private static List<Token> splitTemplate(String template) {
         List<Token> tokens = new ArrayList<>();
         boolean isQuoted = false;
         int index = 0;

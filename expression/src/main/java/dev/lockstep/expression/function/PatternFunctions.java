@@ -142,6 +142,9 @@ public final class PatternFunctions {
                     steps.addSteps((long) textIndex - retryTextIndex);
                 }
                 retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
+                if (!ignoresCase) {
+                    retryTextIndex = skipToSymbol(text, retryTextIndex, pattern, retryPatternIndex, escape);
+                }
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;
             } else {
@@ -152,6 +155,16 @@ public final class PatternFunctions {
             patternIndex++;
         }
         return patternIndex == pattern.length();
+    }
+
+    /** Returns the first index from {@code textIndex} on at which the pattern may match from {@code patternIndex} on. */
+    private static int skipToSymbol(String text, int textIndex, String pattern, int patternIndex, int escape) {
+        if (patternIndex == pattern.length()) {
+            return text.length();
+        }
+        int symbol = pattern.codePointAt(patternIndex);
+        int index = symbol == '_' || symbol == escape ? textIndex : text.indexOf(symbol, textIndex);
+        return index < 0 ? text.length() : index;
     }
 
     private static int getEscapedSymbol(String pattern, int index) {

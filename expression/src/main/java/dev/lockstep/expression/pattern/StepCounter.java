@@ -7,7 +7,10 @@ import dev.lockstep.core.WorkBudget;
 /** Bounds the work of one pattern match. The bound depends only on the arguments, so every replica reaches it alike. */
 public final class StepCounter {
     private static final long MAX_STEP_COUNT = 200_000_000;
-    private static final long STEPS_PER_CHARGE = 1_024;
+
+    /** Small, because the steps after the last charge of each match are never charged. */
+    private static final long STEPS_PER_CHARGE = 32;
+
     private static final long WORK_UNITS_PER_STEP = 4;
 
     private long stepCount;

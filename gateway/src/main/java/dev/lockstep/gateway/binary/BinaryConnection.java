@@ -11,6 +11,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.ForegroundLoops;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.auth.ScramExchange;
 import dev.lockstep.query.budget.QueryMemory;
@@ -21,6 +22,8 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 2048;
     private static final int HEARTBEAT_IDLE_MILLIS = 300;
+    private static final int UNMERGED_FEED_HEARTBEAT_IDLE_MILLIS = 150;
     private static final int AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
@@ -43,6 +47,8 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         LOADING_CATALOG,
         AWAITING_PROOF,
         AUTHENTICATED,
+        MOVING,
+        READY,
         STREAMING,
         FAILED
     }
@@ -51,6 +57,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     final Channel channel;
 
     private final FrameDecoder decoder = new FrameDecoder(MAX_UNAUTHENTICATED_FRAME_BYTES);
+    private final List<Message> heldMessages = new ArrayList<>(0);
     private State state = State.AWAITING_HELLO;
     private String userName = "";
     private long loginVersion;
@@ -61,6 +68,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private @Nullable ProducerSession producer;
     private @Nullable RequestSession requests;
+    private int heartbeatIdleMillis = HEARTBEAT_IDLE_MILLIS;
     private int idleMillis;
     private int unauthenticatedMillis;
 
@@ -148,7 +156,9 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         Message message = (Message) received;
         switch (state) {
             case AWAITING_HELLO, LOADING_CATALOG, AWAITING_PROOF -> authenticate(message);
-            case AUTHENTICATED, STREAMING -> dispatchMessage(message);
+            case AUTHENTICATED -> handleFirstRequest(message);
+            case MOVING -> heldMessages.add(message);
+            case READY, STREAMING -> dispatchMessage(message);
             case FAILED -> {}
         }
     }
@@ -212,6 +222,25 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         state = State.AWAITING_PROOF;
     }
 
+    private void handleFirstRequest(Message message) {
+        if (message instanceof Message.Subscribe subscribe && subscribe.minIntervalMillis() > 0) {
+            state = State.READY;
+            dispatchMessage(message);
+            return;
+        }
+        state = State.MOVING;
+        heldMessages.add(message);
+        ForegroundLoops.moveChannel(channel).thenRun(this::dispatchHeldMessages);
+    }
+
+    private void dispatchHeldMessages() {
+        if (state == State.MOVING && channel.isActive()) {
+            state = State.READY;
+            heldMessages.forEach(channel.pipeline().context(decoder)::fireChannelRead);
+        }
+        heldMessages.clear();
+    }
+
     private void dispatchMessage(Message message) {
         if (producer != null) {
             producer.handleMessage(message);
@@ -229,7 +258,11 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
             channel.closeFuture().addListener(_ -> session.close());
         } else if (message instanceof Message.Subscribe subscribe) {
             state = State.STREAMING;
-            fetchCatalog(catalog -> BinaryFeedSink.subscribe(this, catalog, subscribe));
+            if (subscribe.minIntervalMillis() == 0) {
+                heartbeatIdleMillis = UNMERGED_FEED_HEARTBEAT_IDLE_MILLIS;
+            }
+            // A feed has a connection of its own, whose login has just read the catalog.
+            BinaryFeedSink.subscribe(this, context.gateway().getCachedCatalog(), subscribe);
         } else {
             if (requests == null) {
                 consolidateFlushes();
@@ -251,8 +284,9 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private void handleTick() {
         idleMillis += Ticker.TICK_MILLIS;
-        if (idleMillis > HEARTBEAT_IDLE_MILLIS
+        if (idleMillis > heartbeatIdleMillis
                 && state != State.AWAITING_HELLO
+                && state != State.MOVING
                 && state != State.FAILED
                 && channel.isWritable()) {
             sendMessage(new Message.Heartbeat(context.gateway().getStallMillis()));

@@ -4,11 +4,11 @@ import dev.lockstep.client.protocol.FrameEncoder;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.gateway.connection.ChannelFeedSink;
 import dev.lockstep.gateway.connection.ConnectionContext;
-import dev.lockstep.gateway.feed.ColumnarFormat;
+import dev.lockstep.gateway.feed.DeltaFormat;
 import dev.lockstep.gateway.feed.FeedViews;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.feed.ChannelFeedSink;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
@@ -24,7 +24,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
     private final List<FeedView> views;
 
     private BinaryFeedSink(BinaryConnection connection, List<FeedView> views) {
-        super(connection.channel, connection.context.queuedFeedBytes());
+        super(connection.channel);
         this.views = views;
     }
 
@@ -60,12 +60,13 @@ final class BinaryFeedSink extends ChannelFeedSink {
                                 views,
                                 request.afterTimestamp(),
                                 request.minIntervalMillis(),
-                                request.isCursorResumable()));
+                                request.isCursorResumable(),
+                                request.afterFingerprint()));
     }
 
     @Override
     public FeedFormat getFormat() {
-        return ColumnarFormat.INSTANCE;
+        return DeltaFormat.INSTANCE;
     }
 
     @Override
@@ -87,7 +88,13 @@ final class BinaryFeedSink extends ChannelFeedSink {
                         .toList();
         FrameEncoder.writeFrame(
                 new Message.FeedPage(
-                        event.timestamp(), event.isSnapshot(), event.isComplete(), event.isResumable(), parts, errors),
+                        event.timestamp(),
+                        event.isSnapshot(),
+                        event.isComplete(),
+                        event.isResumable(),
+                        parts,
+                        errors,
+                        event.fingerprint()),
                 writer);
     }
 
@@ -97,7 +104,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
     }
 
     @Override
-    protected void closeChannel() {
+    protected void handleEnd() {
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.ingest.ClientStream;
 import dev.lockstep.gateway.ingest.CommitListener;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -50,6 +52,9 @@ public final class ProducerSession implements CommitListener {
     private final Peer peer;
     private final IngestStream stream;
     private final Int2LongMap schemaHashesByTableId = new Int2LongOpenHashMap();
+
+    /** By table id, the catalog version under which its declaration was last found valid. */
+    private final Int2LongMap checkedVersionsByTableId = new Int2LongOpenHashMap();
 
     /** The messages that wait while the catalog is refreshed, the first of which needs it. */
     private final Deque<Message> backlog = new ArrayDeque<>();
@@ -102,21 +107,28 @@ public final class ProducerSession implements CommitListener {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED, "a producer may write at most %d tables", MAX_DECLARED_TABLE_COUNT);
         }
+        checkedVersionsByTableId.remove(declaration.tableId());
         schemaHashesByTableId.put(declaration.tableId(), declaration.schemaHash());
     }
 
-    /** Throws if the client has declared another table under the relation's id. A match is checked only once. */
-    private void checkDeclaration(CatalogRelation relation) {
-        if (schemaHashesByTableId.containsKey(relation.id())) {
-            if (!(relation instanceof CatalogTable table)
-                    || table.definition().computeSchemaHash() != schemaHashesByTableId.get(relation.id())) {
-                throw LockstepException.format(
-                        ErrorCode.HISTORY_MISMATCH,
-                        "the TableDefinition with id=%d is from another cluster or a discarded history; call getTable again",
-                        relation.id());
-            }
-            schemaHashesByTableId.remove(relation.id());
+    /** Throws unless the definition that the client has declared under the relation's id is valid in {@code catalog}. */
+    private void checkDeclaration(CatalogRelation relation, Catalog catalog) {
+        if (!schemaHashesByTableId.containsKey(relation.id())
+                || checkedVersionsByTableId.get(relation.id()) == catalog.getVersion()) {
+            return;
         }
+        long schemaHash = schemaHashesByTableId.get(relation.id());
+        Optional<TableDefinition> declared = relation instanceof CatalogTable table
+                ? table.findDefinition(definition -> definition.computeSchemaHash() == schemaHash)
+                : Optional.empty();
+        if (declared.isEmpty()) {
+            throw LockstepException.format(
+                    ErrorCode.HISTORY_MISMATCH,
+                    "the TableDefinition with id=%d is from another cluster or a discarded history; call getTable again",
+                    relation.id());
+        }
+        ValidSegment.checkDefinition(catalog, declared.get(), ErrorCode.UNDEFINED_TABLE);
+        checkedVersionsByTableId.put(relation.id(), catalog.getVersion());
     }
 
     /** A refusal under the cached catalog may be due to a new table or grant, so only a fresh catalog's is final. */
@@ -141,7 +153,10 @@ public final class ProducerSession implements CommitListener {
     private @Nullable LockstepException tryAppend(Message.Append append, Catalog catalog) {
         try {
             ValidSegment segment = ValidSegment.validate(
-                    ChangeSegment.wrap(append.segment()), catalog, userName, this::checkDeclaration);
+                    ChangeSegment.wrap(append.segment()),
+                    catalog,
+                    userName,
+                    relation -> checkDeclaration(relation, catalog));
             awaitCapacity(append, append.isPartial() ? stream.appendChunk(segment) : stream.appendSegment(segment));
             return null;
         } catch (LockstepException refusal) {

@@ -12,7 +12,6 @@ import dev.lockstep.query.budget.QueryResources;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -22,14 +21,13 @@ import org.slf4j.LoggerFactory;
  * What the connections of both ports share.
  *
  * @param requestPermits bounds the SQL requests in progress
- * @param queuedFeedBytes the bytes that wait in all feeds' buffers
  */
-public record ConnectionContext(Gateway gateway, Semaphore requestPermits, AtomicLong queuedFeedBytes) {
+public record ConnectionContext(Gateway gateway, Semaphore requestPermits) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionContext.class);
     private static final int MAX_CONCURRENT_REQUESTS = 4096;
 
     public ConnectionContext(Gateway gateway) {
-        this(gateway, new Semaphore(MAX_CONCURRENT_REQUESTS), new AtomicLong());
+        this(gateway, new Semaphore(MAX_CONCURRENT_REQUESTS));
     }
 
     /** Takes a request permit, which the caller releases, or throws OVERLOADED. */

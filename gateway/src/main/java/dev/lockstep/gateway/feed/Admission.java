@@ -38,6 +38,12 @@ final class Admission {
             if (catalog.findRelation(view.id()) == null) {
                 throw LockstepException.format(ErrorCode.VIEW_DROPPED, "view \"%s\" was dropped", view.name());
             }
+            if (view.isResolvedByName()
+                    && (catalog.getRenameVersion(view.id()) > subscriber.loginVersion
+                            || !catalog.getRelation(view.id()).name().equals(view.name()))) {
+                throw LockstepException.format(
+                        ErrorCode.VIEW_DROPPED, "view \"%s\" or one of its columns was renamed", view.name());
+            }
             catalog.checkGrant(user, new Grant(Privilege.READ, view.id()));
         }
     }
@@ -54,12 +60,24 @@ final class Admission {
             return (afterTimestamp == null
                             ? CompletableFuture.completedFuture(null)
                             : source.checkCursor(afterTimestamp))
+                    .thenCompose(_ -> checkFingerprint(subscriber))
                     .thenCompose(_ -> Futures.collectAll(errors))
                     .thenCompose(_ -> checkUnambiguous(subscriber, snapshot))
                     .thenCompose(_ -> checkRetention(subscriber, snapshot))
                     .thenApply(_ -> errors.stream()
                             .flatMap(error -> error.join().stream())
                             .toList());
+        });
+    }
+
+    private CompletableFuture<Void> checkFingerprint(Subscriber subscriber) {
+        return source.fetchChecksum(subscriber.cursor).thenAccept(checksum -> {
+            subscriber.initialFingerprint = Fingerprints.computeFingerprint(source.getClusterId(), checksum);
+            FeedRequest request = subscriber.request;
+            if (request.afterTimestamp() != null && request.afterFingerprint() != 0) {
+                Fingerprints.checkFingerprint(
+                        subscriber.cursor, request.afterFingerprint(), subscriber.initialFingerprint);
+            }
         });
     }
 
@@ -96,7 +114,7 @@ final class Admission {
         FeedView view = subscriber.views.get(viewIndex);
         boolean isResuming = subscriber.request.afterTimestamp() != null;
         return source.getViewState(view.id(), subscriber.cursor).thenCompose(state -> {
-            if (!state.isActive()) {
+            if (!state.isActive() || (isResuming && view.isResolvedByName() && state.isRenamedLater())) {
                 throw isResuming
                         ? createBeforeCreationError(view, subscriber.cursor)
                         : LockstepException.format(
@@ -149,6 +167,9 @@ final class Admission {
 
     private static LockstepException createBeforeCreationError(FeedView view, long cursor) {
         return LockstepException.format(
-                ErrorCode.CURSOR_EXPIRED, "cursor=%d is from before view \"%s\" was created", cursor, view.name());
+                ErrorCode.CURSOR_EXPIRED,
+                "cursor=%d is from before view \"%s\" was created or renamed",
+                cursor,
+                view.name());
     }
 }

@@ -1,9 +1,10 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.Consolidator;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedFormat;
@@ -11,7 +12,6 @@ import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +21,17 @@ import java.util.stream.Stream;
 /** The {@link DeltaBuffer}s of one {@link FanOut}, with the routers that fill them and the pool of their values. */
 final class BufferSet {
     private static final long MIN_SWEEP_BYTES = 4 << 20;
+    private static final long MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_RETAINED_CAPACITY = 1 << 18;
 
     private final MemoryAccount account;
     private final MemoryAccount.Reservation poolReservation;
     private final ValuePool pool = new ValuePool();
     private final Consolidator consolidator = new Consolidator();
-    private final DeltaCodec deltaCodec = new DeltaCodec();
+    private final DeltaDecoder decoder = new DeltaDecoder();
     private final Int2ObjectOpenHashMap<ViewRouter> routersByViewId = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Batch> scratchByColumnCount = new Int2ObjectOpenHashMap<>();
+    private long queuedBytes;
     private long sweepThresholdBytes = MIN_SWEEP_BYTES;
 
     BufferSet(MemoryAccount account) {
@@ -103,30 +105,68 @@ final class BufferSet {
         poolReservation.close();
     }
 
-    void reserveEncoding(DeltaBuffer buffer) {
+    void reserveEncoding(DeltaBuffer buffer, FeedFormat format) {
+        if (!(format instanceof DeltaFormat)) {
+            buffer.decodeRows(decoder, pool);
+        }
         buffer.reserveEncoding(pool, consolidator);
     }
 
     /**
-     * Decodes each delta that has a subscriber, once, and adds its rows to the buffers. It goes view by view, so that
-     * a view's index and buffers stay in the processor's cache across shards and timestamps.
+     * Queues the deltas that have a subscriber. They are routed when an event needs them, view by view, so that a view's index
+     * and buffers stay in the processor's cache across shards and timestamps.
      */
-    void appendDeltas(List<CompletedTimestamp> timestamps) {
-        List<ViewRouter> changedRouters = new ArrayList<>();
+    void enqueueDeltas(List<CompletedTimestamp> timestamps) {
         for (CompletedTimestamp completed : timestamps) {
             for (ViewDelta delta : completed.deltas()) {
                 ViewRouter router = routersByViewId.get(delta.viewId());
-                if (router != null && router.enqueueDelta(completed.timestamp(), delta)) {
-                    changedRouters.add(router);
+                if (router != null) {
+                    router.enqueueDelta(completed.timestamp(), delta);
+                    queuedBytes += delta.bytes().length;
                 }
             }
         }
-        for (ViewRouter router : changedRouters) {
-            router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()), account.getLimitBytes() / 2);
-            if (pool.getSizeBytes() > sweepThresholdBytes) {
-                sweepPool();
-                limitPoolSize();
-            }
+        if (queuedBytes > MAX_QUEUED_BYTES) {
+            routeAllDeltas();
+        }
+    }
+
+    /** Returns the number of queued rows in the views of buffers. */
+    long countQueuedRows(DeltaBuffer[] buffers) {
+        long rowCount = 0;
+        for (DeltaBuffer buffer : buffers) {
+            rowCount += routersByViewId.get(buffer.viewId).getQueuedRowCount();
+        }
+        return rowCount;
+    }
+
+    /** Routes the queued deltas of the views of buffers. That can overflow any buffer. */
+    void routeDeltas(DeltaBuffer[] buffers) {
+        for (DeltaBuffer buffer : buffers) {
+            routeQueue(routersByViewId.get(buffer.viewId));
+        }
+    }
+
+    void routeAllDeltas() {
+        routersByViewId.values().forEach(this::routeQueue);
+        queuedBytes = 0;
+    }
+
+    /** Routes all deltas, of which those of one timestamp may have equal rows. */
+    void routeUnconsolidatedDeltas() {
+        routeAllDeltas();
+        streamBuffers().forEach(DeltaBuffer::markUnconsolidated);
+    }
+
+    private void routeQueue(ViewRouter router) {
+        if (router.getQueuedRowCount() == 0) {
+            return;
+        }
+        queuedBytes -= router.getQueuedBytes();
+        router.routeQueuedDeltas(getScratch(router.getColumnCount()), account.getLimitBytes() / 2);
+        if (pool.getSizeBytes() > sweepThresholdBytes) {
+            sweepPool();
+            limitPoolSize();
         }
     }
 
@@ -137,7 +177,7 @@ final class BufferSet {
     private Topic getTopic(FeedView view) {
         return routersByViewId
                 .computeIfAbsent(
-                        view.id(), (int _) -> new ViewRouter(view.columns().size(), pool, consolidator))
+                        view.id(), (int _) -> new ViewRouter(view.columns().size(), pool, decoder, consolidator))
                 .getOrCreateTopic(view);
     }
 

@@ -7,7 +7,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
 
-/** Rows as {@link ColumnCodec#encodeBatch} writes them, which is the format of the binary protocol. */
+/** Rows as {@link ColumnCodec#encodeBatch} writes them, for sinks inside the gateway. */
 public final class ColumnarFormat implements FeedFormat {
     public static final ColumnarFormat INSTANCE = new ColumnarFormat();
 

@@ -1,10 +1,13 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.output.Consolidator;
 import dev.lockstep.query.feed.FeedFormat;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +29,7 @@ final class DeltaBuffer {
     private static final int MAX_RETAINED_CAPACITY = 1 << 16;
 
     final Topic topic;
+    final int viewId;
     final long intervalMillis;
     long startTimestamp;
     /** Whether subscribers whose cursor is startTimestamp may join. */
@@ -41,6 +45,10 @@ final class DeltaBuffer {
 
     private final Map<FeedFormat, List<EncodedRows>> encodings = new HashMap<>(2);
     private Batch rows;
+
+    /** The delta of lastTimestamp in {@link DeltaFormat}, as the workers sent it. While it is set, rows is empty. */
+    private @Nullable EncodedRows encodedRows;
+
     private long lastTimestamp;
     private boolean isConsolidated = true;
     private int consolidationRowCount = MIN_CONSOLIDATION_ROW_COUNT;
@@ -49,6 +57,7 @@ final class DeltaBuffer {
         this.account = account;
         this.reservation = account.openReservation();
         this.topic = topic;
+        this.viewId = topic.view.id();
         this.intervalMillis = intervalMillis;
         this.startTimestamp = startTimestamp;
         this.isShared = isShared;
@@ -57,6 +66,34 @@ final class DeltaBuffer {
 
     Batch getRows() {
         return rows;
+    }
+
+    /** Takes timestamp's delta without decoding it, if the buffer is empty and does not merge timestamps. */
+    boolean trySetEncodedRows(long timestamp, EncodedRows delta) {
+        if (intervalMillis > 0 || timestamp <= startTimestamp || encodedRows != null || !rows.isEmpty()) {
+            return false;
+        }
+        encodedRows = delta;
+        lastTimestamp = timestamp;
+        isConsolidated = true;
+        return true;
+    }
+
+    boolean hasEncodedRows(long timestamp) {
+        return encodedRows != null && lastTimestamp == timestamp;
+    }
+
+    /** Decodes what {@link #trySetEncodedRows} took. That must precede an append, and any format but {@link DeltaFormat}. */
+    void decodeRows(DeltaDecoder decoder, ValuePool pool) {
+        EncodedRows delta = encodedRows;
+        encodedRows = null;
+        if (delta != null && reserveRows(delta.rowCount())) {
+            decoder.decode(new ByteReader(delta.bytes()), rows, pool);
+        }
+    }
+
+    void markUnconsolidated() {
+        isConsolidated = false;
     }
 
     /** Appends rows of timestamp's delta, which is itself consolidated. */
@@ -113,6 +150,10 @@ final class DeltaBuffer {
             }
             isConsolidated = rows.isEmpty();
         }
+        return reserveRows(addedRowCount);
+    }
+
+    private boolean reserveRows(int addedRowCount) {
         long rowCount = (long) rows.getRowCount() + addedRowCount;
         long capacity = rows.getWeights().length;
         return rowCount <= capacity
@@ -133,6 +174,7 @@ final class DeltaBuffer {
     /** Adds the rows of a buffer from another pool. */
     void importRows(DeltaBuffer source, ValuePool sourcePool, ValuePool pool) {
         rows = source.rows;
+        encodedRows = source.encodedRows;
         source.releaseMemory();
         reservation.setSizeBytes(rows.getCapacityBytes());
         overflow = source.overflow;
@@ -147,7 +189,7 @@ final class DeltaBuffer {
     /** Returns the encoded rows. {@link #reset} must follow before the next append. */
     List<EncodedRows> encodeRows(FeedFormat format, long timestamp, ValuePool pool, Consolidator consolidator) {
         if (rows.isEmpty()) {
-            return List.of();
+            return encodedRows == null ? List.of() : List.of(encodedRows);
         }
         consolidate(consolidator);
         List<EncodedRows> parts = encodings.get(format);
@@ -162,6 +204,7 @@ final class DeltaBuffer {
     void reset(long timestamp) {
         startTimestamp = timestamp;
         isShared = true;
+        encodedRows = null;
         // Rows that cancelled each other leave an encoding too.
         if (!rows.isEmpty() || !encodings.isEmpty()) {
             encodings.clear();

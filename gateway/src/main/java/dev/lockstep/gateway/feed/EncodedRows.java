@@ -12,7 +12,7 @@ import java.util.List;
 /** A bounded number of one view's rows in one format. */
 record EncodedRows(int rowCount, byte[] bytes) {
     private static final int MAX_ROW_COUNT = 8192;
-    private static final int MAX_SIZE_BYTES = 1 << 20;
+    static final int MAX_SIZE_BYTES = 1 << 20;
 
     static List<EncodedRows> encodeAll(FeedFormat format, FeedView view, long timestamp, Batch rows, ValuePool pool) {
         int rowCount = rows.getRowCount();

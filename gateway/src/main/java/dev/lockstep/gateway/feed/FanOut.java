@@ -2,17 +2,19 @@ package dev.lockstep.gateway.feed;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ final class FanOut {
 
     /** Feeds with a longer interval than this are also checked between their events, to free those that have ended. */
     private static final long CLEANUP_INTERVAL_MILLIS = 1000;
+
+    private static final int MAX_PREFERRED_ROW_COUNT = 512;
 
     private record Member(Subscriber subscriber, DeltaBuffer[] buffers) {}
 
@@ -53,18 +57,22 @@ final class FanOut {
         }
     }
 
+    private final FeedSource source;
     private final BufferSet buffers;
     /** Shorter intervals come first, since they are the more latency-sensitive. */
     private final SortedMap<Long, IntervalGroup> groupsByInterval = new TreeMap<>();
 
-    private final Consumer<Subscriber> blockedHandler;
+    private final BiConsumer<Subscriber, List<CompletedTimestamp>> blockedHandler;
+    private List<CompletedTimestamp> historyPage = List.of();
     private List<ViewError> errors = List.of();
+    private OutputChecksum checksum = OutputChecksum.UNKNOWN;
     private long position;
     private long selectionVersion;
 
-    /** Passes a subscriber whose sink is full to blockedHandler, and forgets it. */
-    FanOut(long position, MemoryAccount account, Consumer<Subscriber> blockedHandler) {
-        this.buffers = new BufferSet(account);
+    /** Passes a subscriber whose sink is full to blockedHandler, with the current page of history if any, and forgets it. */
+    FanOut(long position, FeedContext context, BiConsumer<Subscriber, List<CompletedTimestamp>> blockedHandler) {
+        this.buffers = new BufferSet(context.bufferAccount());
+        this.source = context.source();
         this.position = position;
         this.blockedHandler = blockedHandler;
     }
@@ -77,6 +85,10 @@ final class FanOut {
     /** Returns the least selection version of a live timestamp that has the rows of all subscribers. */
     long getSelectionVersion() {
         return selectionVersion;
+    }
+
+    IntSet getViewIds() {
+        return buffers.getViewIds();
     }
 
     boolean isEmpty() {
@@ -92,6 +104,8 @@ final class FanOut {
 
     /** Takes over the subscribers of other, whose position is not below this one's. */
     void adoptSubscribers(FanOut other) {
+        buffers.routeAllDeltas();
+        other.buffers.routeAllDeltas();
         IdentityHashMap<DeltaBuffer, DeltaBuffer> imported = new IdentityHashMap<>();
         for (IntervalGroup group : other.groupsByInterval.values()) {
             for (Member member : group.members) {
@@ -119,6 +133,7 @@ final class FanOut {
 
     /** Applies the timestamps that follow the position, and delivers the events that are due. */
     void applyTimestamps(List<CompletedTimestamp> timestamps, boolean isLive) {
+        historyPage = isLive ? List.of() : timestamps;
         int start = 0;
         for (int index = 0; index < timestamps.size(); index++) {
             CompletedTimestamp completed = timestamps.get(index);
@@ -128,10 +143,24 @@ final class FanOut {
                     || !timestamps.get(index + 1).errors().equals(completed.errors())
                     || groupsByInterval.values().stream()
                             .anyMatch(group -> group.isDue(completed.timestamp(), isLive))) {
-                applyRun(timestamps.subList(start, index + 1), isLive);
+                enqueueRun(timestamps.subList(start, index + 1));
+                flushDueGroups(isLive);
                 start = index + 1;
             }
         }
+        historyPage = List.of();
+    }
+
+    /** Applies a usable range of {@link MergedHistory}. */
+    void applyMergedRange(List<CompletedTimestamp> timestamps) {
+        long previous = position;
+        for (CompletedTimestamp completed : timestamps) {
+            checkSuccessor(completed, previous);
+            previous = completed.timestamp();
+        }
+        enqueueRun(timestamps);
+        buffers.routeUnconsolidatedDeltas();
+        flushDueGroups(false);
     }
 
     private static void checkSuccessor(CompletedTimestamp completed, long previous) {
@@ -141,13 +170,17 @@ final class FanOut {
         }
     }
 
-    /** Applies timestamps that have the same errors, and of which only the last can have events. */
-    private void applyRun(List<CompletedTimestamp> run, boolean isLive) {
+    /** Advances over timestamps that have the same errors, and of which only the last can have events. */
+    private void enqueueRun(List<CompletedTimestamp> run) {
         endFeedsOfRebuiltViews(run.getFirst().errors());
         flushBeforeNewErrors(run.getFirst().errors());
-        buffers.appendDeltas(run);
+        buffers.enqueueDeltas(run);
         position = run.getLast().timestamp();
         errors = run.getLast().errors();
+        checksum = run.getLast().checksum();
+    }
+
+    private void flushDueGroups(boolean isLive) {
         for (IntervalGroup group : groupsByInterval.values()) {
             if (group.isDue(position, isLive)) {
                 group.lastEventTimestamp = position;
@@ -156,6 +189,7 @@ final class FanOut {
             } else if (position - Math.max(group.lastEventTimestamp, group.lastCleanupTimestamp)
                     >= CLEANUP_INTERVAL_MILLIS) {
                 group.lastCleanupTimestamp = position;
+                buffers.routeAllDeltas();
                 group.members.removeIf(member -> removeIfEnded(member, false));
             }
         }
@@ -201,28 +235,39 @@ final class FanOut {
         }
     }
 
-    /** Delivers an event to each member whose cursor is at least minDistanceMillis below the position. */
+    /** Delivers an event to each member whose cursor is at least minDistanceMillis below the position, to those with few new rows first. */
     private void flushGroup(IntervalGroup group, long minDistanceMillis) {
+        long fingerprint = Fingerprints.computeFingerprint(source.getClusterId(), checksum);
         List<Member> flushed = new ArrayList<>(group.members.size());
-        group.members.removeIf(member -> {
+        Predicate<Member> flushOrRemove = member -> {
             boolean isDue = position - member.subscriber().cursor >= minDistanceMillis;
             if (removeIfEnded(member, isDue)) {
                 return true;
             }
             if (isDue) {
-                deliverEvent(member);
+                deliverEvent(member, fingerprint);
                 flushed.add(member);
             }
             return false;
-        });
+        };
+        List<Member> deferred = new ArrayList<>();
+        group.members.removeIf(member ->
+                (group.intervalMillis == 0 && buffers.countQueuedRows(member.buffers()) > MAX_PREFERRED_ROW_COUNT)
+                        ? deferred.add(member)
+                        : flushOrRemove.test(member));
+        deferred.removeIf(flushOrRemove);
+        group.members.addAll(deferred);
         flushed.forEach(this::resetDeliveredBuffers);
     }
 
     private boolean removeIfEnded(Member member, boolean isDue) {
         Subscriber subscriber = member.subscriber();
+        if (isDue) {
+            buffers.routeDeltas(member.buffers());
+        }
         for (DeltaBuffer buffer : member.buffers()) {
-            if (isDue && findError(buffer.topic.view.id()) == null) {
-                buffers.reserveEncoding(buffer);
+            if (isDue && findError(buffer.viewId) == null) {
+                buffers.reserveEncoding(buffer, subscriber.format);
             }
             if (buffer.topic.filterError != null) {
                 subscriber.fail(buffer.topic.createFilterFailure(buffer.topic.filterError));
@@ -235,18 +280,18 @@ final class FanOut {
         }
         Arrays.stream(member.buffers()).forEach(buffers::releaseBuffer);
         if (!subscriber.isClosed()) {
-            blockedHandler.accept(subscriber);
+            blockedHandler.accept(subscriber, historyPage);
         }
         return true;
     }
 
-    private void deliverEvent(Member member) {
+    private void deliverEvent(Member member, long fingerprint) {
         Subscriber subscriber = member.subscriber();
-        List<FeedEvent.Part> parts = new ArrayList<>();
+        List<FeedEvent.Part> parts = new ArrayList<>(member.buffers().length);
         List<FeedEvent.ViewError> viewErrors = errors.isEmpty() ? List.of() : new ArrayList<>();
         for (int viewIndex = 0; viewIndex < member.buffers().length; viewIndex++) {
             DeltaBuffer buffer = member.buffers()[viewIndex];
-            ViewError error = findError(buffer.topic.view.id());
+            ViewError error = findError(buffer.viewId);
             if (error != null) {
                 viewErrors.add(new FeedEvent.ViewError(viewIndex, error.code(), error.getMessage()));
                 continue;
@@ -262,8 +307,8 @@ final class FanOut {
             subscriber.withheldSnapshots.remove(viewIndex);
         }
         subscriber.cursor = position;
-        subscriber.deliverEvent(
-                new FeedEvent(position, false, true, subscriber.withheldSnapshots.isEmpty(), parts, viewErrors));
+        subscriber.deliverEvent(new FeedEvent(
+                position, false, true, subscriber.withheldSnapshots.isEmpty(), parts, viewErrors, fingerprint));
     }
 
     private void resetDeliveredBuffers(Member member) {

@@ -1,70 +1,51 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
 import dev.lockstep.worker.output.CompletedTimestamp;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The gateway's feeds. A subscriber passes through {@link Admission}, a {@link SnapshotStream} unless it has a cursor,
- * and the {@link Dispatcher}. One whose sink is full leaves with nothing but its cursor, and later catches up from
- * history, so it costs no memory and never delays the others.
+ * The gateway's feeds. Those that merge timestamps have a {@link FeedLane} of their own, so their bursts of work never delay
+ * those that take every timestamp.
  */
 public final class FeedHub implements FeedService {
-    /** A gateway this far behind skips live timestamps, which then come from history, instead of queueing them. */
-    private static final int MAX_QUEUED_TIMESTAMP_COUNT = 256;
-
-    private final FeedContext context;
-    private final AdmissionQueue admissionQueue;
-    private final SnapshotPages snapshotPages;
-    private final Dispatcher dispatcher;
-    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
-    private final Map<Subscriber, Runnable> blockedSubscribers = new HashMap<>();
-    private final LiveSelection selection;
-    private final AtomicInteger queuedTimestampCount = new AtomicInteger();
-    private final Counter blockCounter;
     private final FilterRouter filterRouter = new FilterRouter(this::openSharedFeed);
-    private long discardedTimestamp;
-    private boolean hasPublished;
+    private final FeedLane unmergedLane;
+    private final FeedLane mergedLane;
+    private final List<FeedLane> lanes;
 
     /** Creates a hub whose buffers may take a quarter of the heap. */
     public FeedHub(Environment environment, FeedSource source) {
-        this(environment, source, Runtime.getRuntime().maxMemory() / 4);
-    }
+        MemoryAccount account =
+                new MemoryAccount("feed buffer memory", Runtime.getRuntime().maxMemory() / 4);
+        LiveSelection selection = new LiveSelection(environment.getClock(), source);
+        unmergedLane = new FeedLane(
+                new FeedContext(environment, source, false, account),
+                selection,
+                LatencyStage.FAN_OUT.createTimer(environment)::recordSince);
+        mergedLane = new FeedLane(
+                new FeedContext(environment, source, true, account), selection, _ -> selection.updateSelection());
+        lanes = List.of(unmergedLane, mergedLane);
 
-    FeedHub(Environment environment, FeedSource source, long bufferLimitBytes) {
-        context = new FeedContext(
-                environment,
-                source,
-                environment.createComputeExecutor("feed-live"),
-                new MemoryAccount("feed buffer memory", bufferLimitBytes));
-        selection = new LiveSelection(context);
-        snapshotPages = new SnapshotPages(context);
-        admissionQueue = new AdmissionQueue(context, snapshotPages, this::startFeed);
-        dispatcher = new Dispatcher(context, this::runWhenWritable);
         MeterRegistry metrics = environment.getMetrics();
-        metrics.gaugeCollectionSize("lockstep.gateway.subscribers", Tags.empty(), subscribers);
-        metrics.gaugeMapSize("lockstep.gateway.subscribers.blocked", Tags.empty(), blockedSubscribers);
-        metrics.gauge("lockstep.gateway.feed.buffer.bytes", context.bufferAccount(), MemoryAccount::getUsedBytes);
         metrics.gauge(
-                "lockstep.gateway.feed.buffer.limit.bytes", context.bufferAccount(), MemoryAccount::getLimitBytes);
+                "lockstep.gateway.subscribers",
+                lanes,
+                all -> all.stream().mapToInt(FeedLane::getSubscriberCount).sum());
+        metrics.gauge(
+                "lockstep.gateway.subscribers.blocked",
+                lanes,
+                all -> all.stream().mapToInt(FeedLane::getBlockedCount).sum());
+        metrics.gauge("lockstep.gateway.feed.buffer.bytes", account, MemoryAccount::getUsedBytes);
+        metrics.gauge("lockstep.gateway.feed.buffer.limit.bytes", account, MemoryAccount::getLimitBytes);
         metrics.gauge("lockstep.gateway.subscribers.isolated", filterRouter, FilterRouter::getIsolatedCount);
-        blockCounter = metrics.counter("lockstep.gateway.subscriber.blocks");
     }
 
     @Override
@@ -72,111 +53,22 @@ public final class FeedHub implements FeedService {
         return filterRouter.openFeed(request, sink);
     }
 
-    private Feed openSharedFeed(FeedRequest request, FeedSink sink) {
-        Subscriber subscriber = new Subscriber(request, sink);
-        context.liveExecutor().execute(() -> addSubscriber(subscriber));
-        return new Feed() {
-            @Override
-            public void resume() {
-                context.liveExecutor().execute(() -> resumeSubscriber(subscriber));
-            }
-
-            @Override
-            public void close() {
-                subscriber.close();
-                context.liveExecutor().execute(() -> {
-                    subscribers.remove(subscriber);
-                    blockedSubscribers.remove(subscriber);
-                });
-            }
-        };
-    }
-
     /** Delivers the next live timestamp. The catalog that is active at it has been passed to {@link #applyCatalog}. */
     public void publishTimestamp(CompletedTimestamp completed) {
-        if (queuedTimestampCount.get() < MAX_QUEUED_TIMESTAMP_COUNT) {
-            queuedTimestampCount.incrementAndGet();
-            context.liveExecutor().execute(() -> {
-                queuedTimestampCount.decrementAndGet();
-                hasPublished = true;
-                dispatcher.publishTimestamp(completed);
-                admissionQueue.startGroup();
-                selection.update(subscribers);
-            });
-        }
+        lanes.forEach(lane -> lane.publishTimestamp(completed));
     }
 
     /** Ends the feeds whose view was dropped or whose user has lost access. */
     public void applyCatalog(Catalog catalog) {
-        context.liveExecutor().execute(() -> subscribers.forEach(subscriber -> checkAccess(subscriber, catalog)));
+        lanes.forEach(lane -> lane.applyCatalog(catalog));
     }
 
     /** Ends the running feeds, and refuses cursors up to {@code timestamp}, because a replay has contradicted their output. */
     public void discardCursors(long timestamp) {
-        context.liveExecutor().execute(() -> {
-            discardedTimestamp = timestamp;
-            subscribers.stream()
-                    .filter(subscriber -> hasPublished || isDiscarded(subscriber))
-                    .forEach(this::requireSnapshot);
-        });
+        lanes.forEach(lane -> lane.discardCursors(timestamp));
     }
 
-    private boolean isDiscarded(Subscriber subscriber) {
-        Long cursor = subscriber.request.afterTimestamp();
-        return cursor != null && discardedTimestamp > 0 && cursor <= discardedTimestamp;
-    }
-
-    private void requireSnapshot(Subscriber subscriber) {
-        subscriber.fail(LockstepException.format(
-                ErrorCode.CURSOR_EXPIRED,
-                "a replay did not reproduce the output up to timestamp=%d; subscribe without a cursor",
-                discardedTimestamp));
-    }
-
-    private static void checkAccess(Subscriber subscriber, Catalog catalog) {
-        try {
-            Admission.checkAccess(subscriber, catalog);
-        } catch (LockstepException refusal) {
-            subscriber.fail(refusal);
-        }
-    }
-
-    private void addSubscriber(Subscriber subscriber) {
-        if (isDiscarded(subscriber)) {
-            requireSnapshot(subscriber);
-            return;
-        }
-        subscribers.add(subscriber);
-        selection.addSubscriber(subscriber);
-        admissionQueue.addSubscriber(subscriber);
-    }
-
-    private void startFeed(Subscriber subscriber, List<FeedEvent.ViewError> errors) {
-        subscriber.start();
-        Runnable dispatch = () -> dispatcher.addSubscriber(subscriber);
-        if (subscriber.request.afterTimestamp() == null) {
-            new SnapshotStream(context, snapshotPages, subscriber, errors, this::runWhenWritable, dispatch).start();
-        } else {
-            dispatch.run();
-        }
-    }
-
-    private void runWhenWritable(Subscriber subscriber, Runnable continuation) {
-        if (subscriber.isClosed()) {
-            return;
-        }
-        if (subscriber.isWritable()) {
-            continuation.run();
-        } else {
-            blockCounter.increment();
-            blockedSubscribers.put(subscriber, continuation);
-        }
-    }
-
-    private void resumeSubscriber(Subscriber subscriber) {
-        Runnable continuation = blockedSubscribers.remove(subscriber);
-        if (continuation != null) {
-            runWhenWritable(subscriber, continuation);
-        }
+    private Feed openSharedFeed(FeedRequest request, FeedSink sink) {
+        return (request.isMerged() ? mergedLane : unmergedLane).openFeed(request, sink);
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.query.Snapshot;
@@ -22,8 +23,21 @@ public interface FeedSource {
     /** Returns consecutive timestamps after afterTimestamp, possibly none; fails with CURSOR_EXPIRED. */
     CompletableFuture<List<CompletedTimestamp>> readHistory(ViewSelection selection, long afterTimestamp, int maxBytes);
 
+    /**
+     * Returns the timestamps after afterTimestamp and up to throughTimestamp, the last of which has the deltas of all.
+     * Fails if those exceed about maxBytes.
+     */
+    CompletableFuture<List<CompletedTimestamp>> readMergedHistory(
+            ViewSelection selection, long afterTimestamp, long throughTimestamp, int maxBytes);
+
     /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp of this history. */
     CompletableFuture<Void> checkCursor(long cursor);
+
+    /** Returns the output checksum at timestamp, once that is published. It is unknown beyond the history. */
+    CompletableFuture<OutputChecksum> fetchChecksum(long timestamp);
+
+    /** Returns the cluster's id, which is known after the first strict snapshot. */
+    long getClusterId();
 
     /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
     CompletableFuture<ViewState> getViewState(int viewId, long timestamp);

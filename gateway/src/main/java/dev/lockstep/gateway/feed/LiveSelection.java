@@ -1,15 +1,16 @@
 package dev.lockstep.gateway.feed;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import java.util.Collection;
+import dev.lockstep.transport.Clock;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * The rows that this gateway asks the workers for. A live timestamp has a subscriber's rows if its selection version is
- * at least the subscriber's; earlier ones are read from history. Confined to the live thread.
+ * at least the subscriber's; earlier ones are read from history. Thread-safe.
  */
 final class LiveSelection {
     /** Rows keep arriving for one to two of these intervals after their last subscriber has left. */
@@ -18,7 +19,9 @@ final class LiveSelection {
     /** Each update carries the whole selection, so a burst of subscribers shares one. */
     private static final long MIN_UPDATE_INTERVAL_MILLIS = 100;
 
-    private final FeedContext context;
+    private final Clock clock;
+    private final FeedSource source;
+    private final Multiset<Interest> currentInterests = HashMultiset.create();
 
     /** For each interest, the version since which every selection has included it. */
     private final Map<Interest, Long> firstVersions = new HashMap<>();
@@ -29,13 +32,15 @@ final class LiveSelection {
     private long nextUpdateMillis = Long.MIN_VALUE;
     private long nextPruneMillis;
 
-    LiveSelection(FeedContext context) {
-        this.context = context;
-        this.nextPruneMillis = context.getMonotonicMillis() + PRUNE_INTERVAL_MILLIS;
+    LiveSelection(Clock clock, FeedSource source) {
+        this.clock = clock;
+        this.source = source;
+        this.nextPruneMillis = clock.getMonotonicMillis() + PRUNE_INTERVAL_MILLIS;
     }
 
     /** Includes the subscriber's rows, and sets its selection version. */
-    void addSubscriber(Subscriber subscriber) {
+    synchronized void addSubscriber(Subscriber subscriber) {
+        currentInterests.addAll(subscriber.interests);
         for (Interest interest : subscriber.interests) {
             long firstVersion = firstVersions.computeIfAbsent(interest, _ -> {
                 isChanged = true;
@@ -46,14 +51,15 @@ final class LiveSelection {
         sendUpdate();
     }
 
-    /** Drops the rows that none of the subscribers has needed for a while, and sends any change. Call it regularly. */
-    void update(Collection<Subscriber> subscribers) {
-        if (context.getMonotonicMillis() >= nextPruneMillis) {
-            nextPruneMillis = context.getMonotonicMillis() + PRUNE_INTERVAL_MILLIS;
-            Set<Interest> current = new HashSet<>();
-            subscribers.stream()
-                    .filter(subscriber -> !subscriber.isClosed())
-                    .forEach(subscriber -> current.addAll(subscriber.interests));
+    synchronized void removeSubscriber(Subscriber subscriber) {
+        subscriber.interests.forEach(currentInterests::remove);
+    }
+
+    /** Drops the rows that no subscriber has needed for a while, and sends any change. Call it regularly. */
+    synchronized void updateSelection() {
+        if (clock.getMonotonicMillis() >= nextPruneMillis) {
+            nextPruneMillis = clock.getMonotonicMillis() + PRUNE_INTERVAL_MILLIS;
+            Set<Interest> current = Set.copyOf(currentInterests.elementSet());
             isChanged |= firstVersions.keySet().retainAll(Sets.union(current, recentInterests));
             recentInterests = current;
         }
@@ -61,10 +67,10 @@ final class LiveSelection {
     }
 
     private void sendUpdate() {
-        if (isChanged && context.getMonotonicMillis() >= nextUpdateMillis) {
+        if (isChanged && clock.getMonotonicMillis() >= nextUpdateMillis) {
             isChanged = false;
-            nextUpdateMillis = context.getMonotonicMillis() + MIN_UPDATE_INTERVAL_MILLIS;
-            context.source().setLiveSelection(++version, Interest.createSelection(firstVersions.keySet().stream()));
+            nextUpdateMillis = clock.getMonotonicMillis() + MIN_UPDATE_INTERVAL_MILLIS;
+            source.setLiveSelection(++version, Interest.createSelection(firstVersions.keySet().stream()));
         }
     }
 }

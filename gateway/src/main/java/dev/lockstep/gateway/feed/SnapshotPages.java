@@ -70,7 +70,7 @@ final class SnapshotPages {
 
     SnapshotPages(FeedContext context) {
         this.context = context;
-        this.encoder = context.environment().createComputeExecutor("feed-snapshot");
+        this.encoder = context.createExecutor("snapshot");
     }
 
     boolean isSaturated() {

@@ -66,7 +66,8 @@ final class SnapshotStream {
                     0,
                     () -> context.source().readSnapshot(subscriber.views.get(viewIndex), subscriber.cursor));
         } else {
-            subscriber.deliverEvent(new FeedEvent(subscriber.cursor, true, true, errors.isEmpty(), List.of(), errors));
+            subscriber.deliverEvent(new FeedEvent(
+                    subscriber.cursor, true, true, errors.isEmpty(), List.of(), errors, subscriber.initialFingerprint));
             completionHandler.run();
         }
     }

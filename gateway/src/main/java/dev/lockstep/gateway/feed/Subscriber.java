@@ -36,6 +36,9 @@ final class Subscriber {
 
     long cursor;
 
+    /** The fingerprint at the first cursor. */
+    long initialFingerprint;
+
     /** See {@link LiveSelection}. */
     long selectionVersion;
 

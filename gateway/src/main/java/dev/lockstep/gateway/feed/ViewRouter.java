@@ -2,15 +2,18 @@ package dev.lockstep.gateway.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.Consolidator;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.query.feed.FeedView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -31,12 +34,16 @@ final class ViewRouter {
     private final List<QueuedDelta> queuedDeltas = new ArrayList<>();
     private final int columnCount;
     private final ValuePool pool;
+    private final DeltaDecoder decoder;
     private final Consolidator consolidator;
     private final Map<Optional<Expression>, Topic> topicsByFilter = new HashMap<>();
     private final List<Topic> unkeyedTopics = new ArrayList<>();
     private final Map<Integer, Long2ObjectOpenHashMap<List<Topic>>> indexesByColumn = new TreeMap<>();
+    private long queuedRowCount;
+    private long queuedBytes;
 
-    ViewRouter(int columnCount, ValuePool pool, Consolidator consolidator) {
+    ViewRouter(int columnCount, ValuePool pool, DeltaDecoder decoder, Consolidator consolidator) {
+        this.decoder = decoder;
         this.columnCount = columnCount;
         this.pool = pool;
         this.consolidator = consolidator;
@@ -91,19 +98,61 @@ final class ViewRouter {
         pool.release(topic.key.word());
     }
 
-    /** Queues one shard's delta, and returns whether it is the first in the queue. */
-    boolean enqueueDelta(long timestamp, ViewDelta delta) {
+    long getQueuedRowCount() {
+        return queuedRowCount;
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Queues one shard's delta. */
+    void enqueueDelta(long timestamp, ViewDelta delta) {
         queuedDeltas.add(new QueuedDelta(timestamp, delta.rowCount(), delta.bytes()));
-        return queuedDeltas.size() == 1;
+        queuedRowCount += delta.rowCount();
+        queuedBytes += delta.bytes().length;
     }
 
     /** Routes the queue. A timestamp whose rows take more than maxDecodedBytes overflows the buffers that need it. */
-    void routeQueuedDeltas(DeltaCodec codec, Batch scratch, long maxDecodedBytes) {
+    void routeQueuedDeltas(Batch scratch, long maxDecodedBytes) {
+        if (!tryPassEncodedRows(maxDecodedBytes)) {
+            decodeQueuedDeltas(scratch, maxDecodedBytes);
+        }
+        queuedDeltas.clear();
+        queuedRowCount = 0;
+        queuedBytes = 0;
+    }
+
+    /** Offers one timestamp's bytes to the buffers of the whole view, and returns whether no other buffer needs the rows. */
+    private boolean tryPassEncodedRows(long maxDecodedBytes) {
+        Topic whole = topicsByFilter.get(Optional.<Expression>empty());
+        long timestamp = queuedDeltas.getFirst().timestamp();
+        if (whole == null
+                || timestamp != queuedDeltas.getLast().timestamp()
+                || queuedBytes > EncodedRows.MAX_SIZE_BYTES
+                || getDecodedBytes(queuedRowCount) > maxDecodedBytes) {
+            return false;
+        }
+        byte[][] parts = new byte[queuedDeltas.size()][];
+        Arrays.setAll(parts, index -> queuedDeltas.get(index).bytes());
+        EncodedRows rows = new EncodedRows((int) queuedRowCount, parts.length == 1 ? parts[0] : Bytes.concat(parts));
+        boolean isPassedToAll = topicsByFilter.size() == 1;
+        for (DeltaBuffer buffer : whole.buffers) {
+            isPassedToAll &= buffer.trySetEncodedRows(timestamp, rows);
+        }
+        return isPassedToAll;
+    }
+
+    private long getDecodedBytes(long rowCount) {
+        return rowCount * (columnCount + 1) * Long.BYTES;
+    }
+
+    private void decodeQueuedDeltas(Batch scratch, long maxDecodedBytes) {
         for (int index = 0; index < queuedDeltas.size(); index++) {
             QueuedDelta delta = queuedDeltas.get(index);
-            long decodedBytes = ((long) scratch.getRowCount() + delta.rowCount()) * (columnCount + 1) * Long.BYTES;
+            long decodedBytes = getDecodedBytes((long) scratch.getRowCount() + delta.rowCount());
             if (decodedBytes <= maxDecodedBytes) {
-                codec.decode(new ByteReader(delta.bytes()), scratch, pool);
+                decoder.decode(new ByteReader(delta.bytes()), scratch, pool);
             } else {
                 getTopics().stream()
                         .flatMap(topic -> topic.buffers.stream())
@@ -147,7 +196,10 @@ final class ViewRouter {
 
     private void appendAll(Topic topic, long timestamp, Batch rows) {
         for (DeltaBuffer buffer : topic.buffers) {
-            buffer.appendAll(timestamp, rows, consolidator);
+            if (!buffer.hasEncodedRows(timestamp)) {
+                buffer.decodeRows(decoder, pool);
+                buffer.appendAll(timestamp, rows, consolidator);
+            }
         }
     }
 

@@ -7,10 +7,10 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.text.TextOutput;
-import dev.lockstep.gateway.connection.ChannelFeedSink;
 import dev.lockstep.gateway.feed.AmbiguousCursorException;
 import dev.lockstep.gateway.json.JsonFeedFormat;
 import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.query.feed.ChannelFeedSink;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A feed as server-sent events, one for each timestamp. Each page of a large event is a {@code data} line of its own,
@@ -29,36 +28,27 @@ import java.util.concurrent.atomic.AtomicLong;
 final class EventStreamSink extends ChannelFeedSink {
     private static final String CONTENT_TYPE = "text/event-stream";
     private static final String RETRY_FIELD = "retry: 250\n";
-    /** Marks the id of an event that is not a cursor. It leaves the numeric value alone. */
-    private static final String NOT_RESUMABLE_PREFIX = "0";
 
     private final HttpExchange exchange;
     private final List<FeedView> views;
     private final byte[][] quotedNames;
     private final long maxSnapshotRowCount;
+    private final boolean hasFingerprints;
     private final BitSet writtenViews = new BitSet();
     private long snapshotRowCount;
     private boolean isInEvent;
     private boolean isResponseComplete;
     private int openViewIndex = -1;
 
-    EventStreamSink(
-            HttpExchange exchange, AtomicLong sharedQueuedBytes, List<FeedView> views, long maxSnapshotRowCount) {
-        super(exchange.channel, sharedQueuedBytes);
+    EventStreamSink(HttpExchange exchange, List<FeedView> views, long maxSnapshotRowCount, boolean hasFingerprints) {
+
+        super(exchange.channel);
         this.exchange = exchange;
         this.views = views;
         this.quotedNames =
                 views.stream().map(view -> JsonSupport.encodeValue(view.name())).toArray(byte[][]::new);
         this.maxSnapshotRowCount = maxSnapshotRowCount;
-    }
-
-    /** Returns the header, or an empty string. */
-    static String getLastEventId(HttpExchange exchange) {
-        return exchange.request.headers().get("last-event-id", "");
-    }
-
-    static boolean isResumable(String eventId) {
-        return eventId.length() == 1 || !eventId.startsWith(NOT_RESUMABLE_PREFIX);
+        this.hasFingerprints = hasFingerprints;
     }
 
     /** Answers with an empty stream, after which an EventSource reconnects, whereas it gives up on status 503. */
@@ -116,7 +106,7 @@ final class EventStreamSink extends ChannelFeedSink {
             if (failure.getCode().isRetryable()) {
                 sendRetry(exchange, failure);
             } else if (failure.getCause() instanceof AmbiguousCursorException
-                    && !getLastEventId(exchange).isEmpty()) {
+                    && !EventId.getLastEventId(exchange).isEmpty()) {
                 sendRestart(failure);
             } else {
                 exchange.sendFailure(failure);
@@ -136,7 +126,7 @@ final class EventStreamSink extends ChannelFeedSink {
     }
 
     @Override
-    protected void closeChannel() {
+    protected void handleEnd() {
         channel.writeAndFlush(
                         isResponseComplete || isInEvent ? Unpooled.EMPTY_BUFFER : LastHttpContent.EMPTY_LAST_CONTENT)
                 .addListener(ChannelFutureListener.CLOSE);
@@ -147,8 +137,8 @@ final class EventStreamSink extends ChannelFeedSink {
         String event = "%sid: %s%s\nevent: error\ndata: %s\n\n"
                 .formatted(
                         RETRY_FIELD,
-                        NOT_RESUMABLE_PREFIX,
-                        getLastEventId(exchange),
+                        EventId.NOT_RESUMABLE_PREFIX,
+                        EventId.getLastEventId(exchange),
                         new String(JsonSupport.encodeFailure(failure), UTF_8));
         exchange.sendResponse(HttpResponseStatus.OK, CONTENT_TYPE, event.getBytes(UTF_8));
     }
@@ -164,9 +154,12 @@ final class EventStreamSink extends ChannelFeedSink {
         }
     }
 
-    private static void writeId(FeedEvent event, ByteWriter writer) {
-        JsonSupport.writeAscii(event.isResumable() ? "id: " : "id: " + NOT_RESUMABLE_PREFIX, writer);
+    private void writeId(FeedEvent event, ByteWriter writer) {
+        JsonSupport.writeAscii(event.isResumable() ? "id: " : "id: " + EventId.NOT_RESUMABLE_PREFIX, writer);
         TextOutput.writeLong(event.timestamp(), writer);
+        if (hasFingerprints) {
+            TextOutput.writeLong(event.fingerprint(), writer.writeByte(EventId.SEPARATOR));
+        }
         writer.writeByte('\n');
     }
 

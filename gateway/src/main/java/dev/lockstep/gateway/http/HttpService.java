@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.ForegroundLoops;
 import dev.lockstep.gateway.connection.PortProtocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -74,6 +75,9 @@ public final class HttpService implements PortProtocol {
         try {
             boolean isOpen = true;
             while (isOpen && inbox.takeItem(IDLE_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
+                if (!SubscribeEndpoint.isMergedFeed(request)) {
+                    ForegroundLoops.moveChannel(channel).join();
+                }
                 isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp));
             }
         } finally {

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
@@ -15,6 +16,7 @@ final class RequestBody extends InputStream {
     private final Runnable firstReadHandler;
     private byte[] bytes = new byte[0];
     private int position;
+    private int lastLineFeedIndex = -1;
     private boolean isStarted;
     private boolean isLast;
     private boolean isLineMode;
@@ -36,9 +38,9 @@ final class RequestBody extends InputStream {
         return fillBuffer();
     }
 
-    /** Returns whether a read would wait for the client. */
+    /** Returns whether reading the whole next line would wait for the client. */
     boolean isDrained() {
-        return position == bytes.length && inbox.isEmpty();
+        return position > lastLineFeedIndex && inbox.isEmpty();
     }
 
     /** Skips the rest of the body, and returns false if it exceeds maxBytes. */
@@ -90,6 +92,7 @@ final class RequestBody extends InputStream {
             }
             bytes = content.bytes();
             position = 0;
+            lastLineFeedIndex = Bytes.lastIndexOf(bytes, (byte) '\n');
             isLast = content.isLast();
         }
         return position < bytes.length;

@@ -13,21 +13,29 @@ import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/subscribe}. */
 record SubscribeEndpoint(ConnectionContext context) {
     private static final String FILTER_PREFIX = "filter.";
     private static final Set<String> PARAMETER_NAMES =
-            Set.of("views", "after", "cluster_id", "resumable", "min_interval_ms", "max_snapshot_rows");
+            Set.of("views", "after", "cluster_id", "fingerprints", "resumable", "min_interval_ms", "max_snapshot_rows");
     private static final long CHECK_INTERVAL_MILLIS = 1000;
     /** A gateway that is cut off from the cluster closes its streams, so that a load balancer can move them. */
     private static final long MAX_STALL_MILLIS = 5000;
+
+    private static final Pattern MERGED_FEED_PATTERN = Pattern.compile("[?&]min_interval_ms=[1-9]");
+
+    static boolean isMergedFeed(HttpRequest request) {
+        return MERGED_FEED_PATTERN.matcher(request.uri()).find();
+    }
 
     void streamEvents(HttpExchange exchange, Principal principal) {
         exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
@@ -43,7 +51,9 @@ record SubscribeEndpoint(ConnectionContext context) {
         exchange.checkParameterNames(name -> PARAMETER_NAMES.contains(name)
                 || (name.startsWith(FILTER_PREFIX) && viewNames.contains(name.substring(FILTER_PREFIX.length()))));
         viewNames.forEach(principal::checkView);
-        Long cursor = getCursor(exchange, parameters);
+        EventId eventId = EventId.findCursor(exchange);
+        Long cursor = eventId == null ? null : eventId.timestamp();
+        long fingerprint = eventId == null ? 0 : eventId.fingerprint();
         Catalog catalog = context.gateway().fetchCatalog().join();
         checkClusterId(exchange, cursor);
         exchange.detectDisconnect();
@@ -63,12 +73,13 @@ record SubscribeEndpoint(ConnectionContext context) {
                 views,
                 cursor,
                 getInteger(parameters, "min_interval_ms", 0),
-                Boolean.parseBoolean(parameters.get("resumable")));
+                Boolean.parseBoolean(parameters.get("resumable")),
+                fingerprint);
         EventStreamSink sink = new EventStreamSink(
                 exchange,
-                context.queuedFeedBytes(),
                 views,
-                getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE));
+                getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE),
+                fingerprint != 0 || Boolean.parseBoolean(parameters.get("fingerprints")));
         exchange.channel
                 .eventLoop()
                 .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
@@ -93,13 +104,16 @@ record SubscribeEndpoint(ConnectionContext context) {
     private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
         ScramVerifier verifier = Authenticator.findVerifier(context.gateway().getCachedCatalog(), principal.userName());
         String token = HttpAuthentication.findToken(exchange, true);
+        Catalog checkedCatalog = Catalog.EMPTY;
         try {
             while (!exchange.channel.closeFuture().awaitUninterruptibly(CHECK_INTERVAL_MILLIS)) {
-                if (token != null) {
-                    Tokens.verifyToken(token, context.gateway().getCachedCatalog(), System.currentTimeMillis());
+                Catalog catalog = context.gateway().getCachedCatalog();
+                if (token != null && catalog.getVersion() != checkedCatalog.getVersion()) {
+                    Tokens.verifyToken(token, catalog, System.currentTimeMillis());
                 }
-                Authenticator.checkPasswordUnchanged(
-                        context.gateway().getCachedCatalog(), principal.userName(), verifier);
+                checkedCatalog = catalog;
+                principal.checkExpiry(System.currentTimeMillis());
+                Authenticator.checkPasswordUnchanged(catalog, principal.userName(), verifier);
                 if (context.gateway().getStallMillis() > MAX_STALL_MILLIS) {
                     throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
                 }
@@ -108,16 +122,6 @@ record SubscribeEndpoint(ConnectionContext context) {
             sink.handleFailure(failure);
             exchange.channel.closeFuture().awaitUninterruptibly();
         }
-    }
-
-    private static @Nullable Long getCursor(HttpExchange exchange, Map<String, String> parameters) {
-        String lastEventId = EventStreamSink.getLastEventId(exchange);
-        if (lastEventId.isEmpty()) {
-            return HttpExchange.parseInteger("after", parameters.get("after"));
-        }
-        return EventStreamSink.isResumable(lastEventId)
-                ? HttpExchange.parseInteger("Last-Event-ID", lastEventId)
-                : null;
     }
 
     private static long getInteger(Map<String, String> parameters, String name, long defaultValue) {

@@ -6,6 +6,7 @@ import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.ingest.DroppedTables;
 import dev.lockstep.gateway.ingest.IngestStream;
@@ -35,9 +36,13 @@ final class TransactionUpload {
     private Catalog catalog;
     private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
     private long sentTransactionCount;
+
+    /** The oldest catalog version whose tables the reader may have cached. */
+    private long readerVersion;
+
     private boolean hasOpenChunks;
 
-    /** The entry that the current line repeats, if the line names a table that has been dropped or revoked since. */
+    /** The entry that the current line repeats, if the line names something that has been dropped, renamed or revoked since. */
     private @Nullable SequencedEntry original;
 
     TransactionUpload(
@@ -66,6 +71,10 @@ final class TransactionUpload {
         try (input) {
             for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
                 input.startLine();
+                if (gateway.getCachedCatalog().getVersion() > readerVersion) {
+                    catalog = gateway.getCachedCatalog();
+                    reader = createReader();
+                }
                 if (reader.readTransaction(input)) {
                     builder.commitTransaction();
                 }
@@ -100,6 +109,7 @@ final class TransactionUpload {
     }
 
     private JsonTransactionReader createReader() {
+        readerVersion = catalog.getVersion();
         return new JsonTransactionReader(builder, this::resolveTable, this::sendFullBuilder);
     }
 
@@ -113,9 +123,30 @@ final class TransactionUpload {
         if (spellings.stream().allMatch(spelling -> catalog.findRelation(spelling) == null)) {
             catalog = gateway.fetchCatalog().join();
         }
-        CatalogTable table =
-                producerId == null ? findCurrentTable(spellings) : findProducerTable(producerId, spellings);
-        return new TargetTable(table.definition(), table.defaults());
+        CatalogTable table = producerId == null ? findCurrentTable(spellings) : findProducerTable(spellings);
+        return new TargetTable(table.definition(), table.defaults(), columnName -> findFormerColumn(table, columnName));
+    }
+
+    /** Returns the column that was renamed or dropped if the line is a retry, and otherwise throws UNDEFINED_COLUMN. */
+    private int findFormerColumn(CatalogTable table, String name) {
+        for (String spelling : List.of(name, name.toLowerCase(Locale.ROOT))) {
+            Optional<TableDefinition> former = table.findDefinition(definition -> definition.columns().stream()
+                    .anyMatch(column -> column.name().equals(spelling)));
+            if (former.isPresent() && findOriginal() != null) {
+                return former.get().getColumnIndex(spelling);
+            }
+        }
+        return table.definition().getColumnIndex(name);
+    }
+
+    private @Nullable SequencedEntry findOriginal() {
+        if (original == null && producerId != null) {
+            original = gateway.getIngest()
+                    .findOriginal(producerId, getSequence())
+                    .join()
+                    .orElse(null);
+        }
+        return original;
     }
 
     private CatalogTable findCurrentTable(List<String> spellings) {
@@ -128,34 +159,33 @@ final class TransactionUpload {
     }
 
     /** Returns the table that the name had when the line was applied, if it is a retry, and otherwise the current one. */
-    private CatalogTable findProducerTable(String producer, List<String> spellings) {
+    private CatalogTable findProducerTable(List<String> spellings) {
         DroppedTables dropped = gateway.getIngest().loadDroppedTables(catalog).join();
         if (spellings.stream().anyMatch(dropped::hasTable)) {
-            return findOriginalTable(producer, spellings, dropped).orElseGet(() -> findCurrentTable(spellings));
+            return findOriginalTable(spellings, dropped).orElseGet(() -> findCurrentTable(spellings));
         }
         try {
             return findCurrentTable(spellings);
         } catch (LockstepException refusal) {
-            return findOriginalTable(producer, spellings, dropped).orElseThrow(() -> refusal);
+            return findOriginalTable(spellings, dropped).orElseThrow(() -> refusal);
         }
     }
 
-    private Optional<CatalogTable> findOriginalTable(String producer, List<String> spellings, DroppedTables dropped) {
-        if (original == null) {
-            original = gateway.getIngest()
-                    .findOriginal(producer, getSequence())
-                    .join()
-                    .orElse(null);
+    private Optional<CatalogTable> findOriginalTable(List<String> spellings, DroppedTables dropped) {
+        SequencedEntry entry = findOriginal();
+        if (entry == null) {
+            return Optional.empty();
         }
-        if (original != null) {
-            for (String name : spellings) {
-                CatalogTable droppedTable = dropped.findTable(name, original.timestamp());
-                if ((droppedTable != null ? droppedTable : catalog.findRelation(name)) instanceof CatalogTable table) {
-                    return Optional.of(table);
-                }
+        for (String name : spellings) {
+            CatalogTable droppedTable = dropped.findTable(name, entry.timestamp());
+            if ((droppedTable != null ? droppedTable : catalog.findRelation(name)) instanceof CatalogTable table) {
+                return Optional.of(table);
             }
         }
-        return Optional.empty();
+        return catalog.getTables().stream()
+                .filter(table -> table.findDefinition(former -> spellings.contains(former.name()))
+                        .isPresent())
+                .findFirst();
     }
 
     private void sendFullBuilder() {

@@ -7,64 +7,87 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
-import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
- * Writes segments to the log. Small segments share a blob, so that the cost of fsyncs and messages does not grow with
- * the number of producers. Large ones get blobs of their own, only a few at a time, and small ones overtake them.
+ * Writes segments to the log. The small segments of a batch share a blob, so that the cost of fsyncs and messages does not
+ * grow with the number of producers. Large ones, and the chunks of a large transaction, get blobs of their own without
+ * waiting for a batch. Only a few of those are written at a time, and small ones overtake them.
  * A stream's segments are adjacent in a shared blob, as they are in the timestamp, so that workers read them together.
  * Confined to the event loop.
  */
 final class BlobWriter {
-    private static final long MIN_BLOB_SPACING_NANOS = Duration.ofMillis(3).toNanos();
-    private static final long MAX_BLOB_SPACING_NANOS = Duration.ofMillis(12).toNanos();
-    private static final int LARGE_SEGMENT_BYTES = 48 << 10;
+    private static final int LARGE_SEGMENT_BYTES = 128 << 10;
     private static final int SHARED_BLOB_BYTES = 512 << 10;
+
+    /** Fewer bytes add too little to the duration of a write to be worth a blob ahead of their batch. */
+    private static final int MIN_EARLY_BLOB_BYTES = 32 << 10;
+
     private static final int MAX_SHARED_WRITE_COUNT = 8;
     private static final int MAX_LARGE_WRITE_COUNT = 6;
 
     /** Keeps the blobs in flight well below what the network queues for one log node. */
     private static final long MAX_LARGE_WRITE_BYTES = 16 << 20;
 
-    private record Item(IngestStream stream, byte[] bytes, CompletableFuture<BlobSlice> slice) {}
+    enum SegmentKind {
+        /** The only unacknowledged transaction of its stream. */
+        SYNCHRONOUS,
+        /** Several transactions, or one that follows an unacknowledged one. */
+        PIPELINED,
+        /** A part of a large transaction. */
+        CHUNK
+    }
+
+    private record Item(IngestStream stream, byte[] bytes, long arrivalNanos, CompletableFuture<BlobSlice> slice) {}
 
     private final Environment environment;
     private final LogClient log;
-    private final Supplier<Duration> batchInterval;
-    private final Timer writeTimer;
+    private final BatchScheduler scheduler;
+    private final StageTimer batchTimer;
+    private final StageTimer writeTimer;
     private final Deque<Item> smallItems = new ArrayDeque<>();
     private final Deque<Item> largeItems = new ArrayDeque<>();
+    private final List<CompletableFuture<BlobSlice>> openBatchSlices = new ArrayList<>();
     private int sharedWriteCount;
     private int largeWriteCount;
     private long largeWriteBytes;
     private long smallItemBytes;
-    private long nextSharedWriteNanos;
-    private boolean isTimerSet;
 
-    BlobWriter(Environment environment, LogClient log, Supplier<Duration> batchInterval) {
+    /** The number of leading {@link #smallItems} whose batch is closed. */
+    private int closedItemCount;
+
+    BlobWriter(Environment environment, SequencerClient sequencer) {
         this.environment = environment;
-        this.log = log;
-        this.batchInterval = batchInterval;
-        this.writeTimer = environment.getMetrics().timer("lockstep.gateway.log.write");
-        this.nextSharedWriteNanos = environment.getClock().getNanos();
+        this.log = sequencer.getLogClient();
+        this.scheduler = new BatchScheduler(
+                environment, sequencer::getTimestampInterval, this::writeBatch, sequencer::reportBatchEnd);
+        this.writeTimer = LatencyStage.LOG_WRITE.createTimer(environment);
+        this.batchTimer = LatencyStage.BATCH.createTimer(environment);
+        sequencer.setBatchRequestHandler(scheduler::handleRequest);
+    }
+
+    BatchScheduler getScheduler() {
+        return scheduler;
     }
 
     /** Completes once a majority of the segment's copies is durable. */
-    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes) {
+    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes, SegmentKind kind, long arrivalNanos) {
 
-        Item item = new Item(stream, bytes, new CompletableFuture<>());
+        Item item = new Item(stream, bytes, arrivalNanos, new CompletableFuture<>());
 
-        if (bytes.length < LARGE_SEGMENT_BYTES) {
+        if (kind != SegmentKind.CHUNK && bytes.length < LARGE_SEGMENT_BYTES) {
             smallItems.add(item);
             smallItemBytes += bytes.length;
+            openBatchSlices.add(item.slice());
+            scheduler.addSegment(kind == SegmentKind.SYNCHRONOUS);
         } else {
             largeItems.add(item);
         }
@@ -85,23 +108,25 @@ final class BlobWriter {
                 largeWriteBytes -= item.bytes().length;
             });
         }
-        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && smallItemBytes >= SHARED_BLOB_BYTES) {
+        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && isSharedBlobDue()) {
             writeSharedBlob();
-        }
-        if (!isTimerSet && sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
-            isTimerSet = true;
-            long delayNanos =
-                    Math.max(0, nextSharedWriteNanos - environment.getClock().getNanos());
-            environment.getScheduler().schedule(Duration.ofNanos(delayNanos), this::handleTimer);
         }
     }
 
-    private void handleTimer() {
-        isTimerSet = false;
-        if (sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
-            writeSharedBlob();
-        }
+    private boolean isSharedBlobDue() {
+        return closedItemCount > 0
+                || smallItemBytes >= SHARED_BLOB_BYTES
+                || (smallItemBytes >= MIN_EARLY_BLOB_BYTES
+                        && scheduler.isEarlyWriteDue(smallItems.getFirst().arrivalNanos()));
+    }
+
+    private CompletableFuture<?> writeBatch() {
+        CompletableFuture<?> written = CompletableFuture.allOf(openBatchSlices.toArray(CompletableFuture<?>[]::new));
+        openBatchSlices.clear();
+        closedItemCount = smallItems.size();
         startWrites();
+        // The streams' own callbacks on the last slice may run after this one.
+        return written.whenCompleteAsync((_, _) -> {}, environment.getScheduler());
     }
 
     private void writeSharedBlob() {
@@ -114,8 +139,7 @@ final class BlobWriter {
             sizeBytes += item.bytes().length;
         }
         smallItemBytes -= sizeBytes;
-        nextSharedWriteNanos = environment.getClock().getNanos()
-                + Math.clamp(batchInterval.get().toNanos(), MIN_BLOB_SPACING_NANOS, MAX_BLOB_SPACING_NANOS);
+        closedItemCount = Math.max(0, closedItemCount - itemsByStream.size());
         sharedWriteCount++;
         List<Item> items = List.copyOf(itemsByStream.values());
         writeBlob(
@@ -123,9 +147,10 @@ final class BlobWriter {
     }
 
     private void writeBlob(byte[] blob, List<Item> items, Runnable slotRelease) {
+        items.forEach(item -> batchTimer.recordSince(item.arrivalNanos()));
         long startNanos = environment.getClock().getNanos();
         CompletableFuture<BlobId> written = log.write(blob, BlobKind.INPUT).whenComplete((_, _) -> {
-            writeTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
+            writeTimer.recordSince(startNanos);
 
             slotRelease.run();
             environment.getScheduler().execute(this::startWrites);

@@ -4,13 +4,14 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.List;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,11 +60,18 @@ public record DroppedTables(
     }
 
     /** Returns a function of table ids that is equal for a dropped table and its recreation with the same columns. */
-    IntToLongFunction createTableHasher(Catalog catalog) {
+    IntFunction<TransactionHashes.TableIdentity> createTableHasher(Catalog catalog) {
         return tableId -> {
             Entry dropped = entriesById.get(tableId);
             CatalogRelation relation = dropped == null ? catalog.findRelation(tableId) : dropped.table();
-            return relation instanceof CatalogTable table ? table.definition().computeSchemaHash() : tableId;
+            if (!(relation instanceof CatalogTable table)) {
+                return TransactionHashes.TableIdentity.ofId(tableId);
+            }
+            int originalCount = table.definition().getOriginalColumnCount();
+            return new TransactionHashes.TableIdentity(
+                    table.getOriginalDefinition().computeSchemaHash(),
+                    originalCount,
+                    table.defaults().subList(originalCount, table.columns().size()));
         };
     }
 }

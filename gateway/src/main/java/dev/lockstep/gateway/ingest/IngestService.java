@@ -14,9 +14,9 @@ import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.WorkerClient;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -37,25 +37,27 @@ public final class IngestService {
     final WriteAdmission admission;
     final RetryHasher retryHasher;
     final SequencerClient sequencer;
-
-    private record Submission(InputEntry entry, CompletableFuture<EntryOutcome> outcome) {}
+    final WorkerClient workers;
 
     private final AtomicLong lastStreamId;
     private final Set<IngestStream> readyStreams = new LinkedHashSet<>();
-    private final List<Submission> submissions = new ArrayList<>();
     private final Counter transactionCounter;
     private final Counter byteCounter;
     private final Timer submissionTimer;
+    private SubmissionBuilder submission = new SubmissionBuilder();
+    private int submittedEntryCount;
     private volatile long acknowledgedTimestamp;
     private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
 
-    public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
+    public IngestService(
+            Environment environment, SequencerClient sequencer, WorkerClient workers, CatalogCache catalogs) {
         this.environment = environment;
         this.sequencer = sequencer;
+        this.workers = workers;
         this.catalogs = catalogs;
         this.admission = new WriteAdmission(environment);
-        this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
+        this.blobWriter = new BlobWriter(environment, sequencer);
         this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
         this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
         environment.getMetrics().gauge("lockstep.gateway.ingest.memory.bytes", memory, IngestMemory::getUsedBytes);
@@ -163,8 +165,7 @@ public final class IngestService {
 
     /** Adds an entry to the submission that is being collected. */
     CompletableFuture<EntryOutcome> submitEntry(InputEntry entry) {
-        submissions.add(new Submission(entry, new CompletableFuture<>()));
-        return submissions.getLast().outcome();
+        return submission.addEntry(entry);
     }
 
     private void submitReadyEntries() {
@@ -172,26 +173,34 @@ public final class IngestService {
         List<IngestStream> streams = List.copyOf(readyStreams);
         readyStreams.clear();
         streams.forEach(stream -> stream.submitEntries(catalog));
-        List<Submission> batch = List.copyOf(submissions);
-        submissions.clear();
+        SubmissionBuilder collected = submission;
+        submission = new SubmissionBuilder();
+        List<InputEntry> batch = collected.buildEntries();
         if (!batch.isEmpty()) {
             long startNanos = environment.getClock().getNanos();
+            submittedEntryCount += batch.size();
             environment.whenComplete(
-                    sequencer.submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion()),
-                    outcomes -> completeSubmissions(batch, outcomes, startNanos),
-                    failure -> batch.forEach(submission -> submission.outcome().completeExceptionally(failure)));
+                    sequencer
+                            .submit(batch, catalog.getVersion())
+                            .whenComplete((_, _) -> submittedEntryCount -= batch.size()),
+                    outcomes -> {
+                        recordOutcomes(batch, outcomes, startNanos);
+                        collected.completeEntries(outcomes);
+                    },
+                    collected::failEntries);
         }
     }
 
-    private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes, long startNanos) {
-        submissionTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
+    private void recordOutcomes(List<InputEntry> batch, List<EntryOutcome> outcomes, long startNanos) {
+        long durationNanos = environment.getClock().getNanos() - startNanos;
+        submissionTimer.record(durationNanos, TimeUnit.NANOSECONDS);
+        blobWriter.getScheduler().recordAcknowledgment(submittedEntryCount + batch.size(), durationNanos);
         for (int index = 0; index < batch.size(); index++) {
             if (outcomes.get(index) instanceof EntryOutcome.Accepted accepted) {
                 acknowledgedTimestamp = Math.max(getAcknowledgedTimestamp(), accepted.timestamp());
-                transactionCounter.increment(batch.get(index).entry().getAppliedCount());
-                byteCounter.increment((double) batch.get(index).entry().getSizeBytes());
+                transactionCounter.increment(batch.get(index).getAppliedCount());
+                byteCounter.increment((double) batch.get(index).getSizeBytes());
             }
-            batch.get(index).outcome().complete(outcomes.get(index));
         }
     }
 }

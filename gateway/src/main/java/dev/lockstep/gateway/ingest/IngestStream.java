@@ -7,11 +7,11 @@ import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class IngestStream {
     public static final long MAX_TRANSACTION_BYTES = 1L << 30;
 
-    /** Segments are cut at about 1 MiB, so this is in effect the limit on one change. */
-    private static final int MAX_SEGMENT_BYTES = 30 << 20;
-
-    private static final int MAX_CHUNK_COUNT = 1 << 15;
-    private static final long WINDOW_BYTES = 2 << 20;
+    /** A client's window of such segments fits into its connection's buffer, so none has to be admitted early. */
+    private static final int MAX_LAZY_SEGMENT_BYTES = 16 << 10;
 
     /** Bounds the number of tiny entries in the window too. */
     private static final long ENTRY_OVERHEAD_BYTES = 512;
@@ -58,7 +55,11 @@ public final class IngestStream {
     private final @Nullable RetryResolver resolver;
     private final CommitListener listener;
     private final Deque<PendingEntry> entries = new ArrayDeque<>();
-    private final List<CompletableFuture<Void>> capacityWaiters = new ArrayList<>();
+    private final StreamWindow window;
+
+    /** Whether the client keeps sending without waiting for capacity. */
+    private final boolean isPipelined;
+
     private final CompletableFuture<Void> end = new CompletableFuture<>();
 
     /** The memory of the unacknowledged entries, without their segments. */
@@ -68,7 +69,7 @@ public final class IngestStream {
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
     private long nextSequence;
-    private long windowBytes;
+    private long lastArrivalNanos;
     private int inFlightCount;
     private long requiredCatalogVersion;
 
@@ -87,6 +88,8 @@ public final class IngestStream {
         this.resolver = producerId == null ? null : new RetryResolver(service, producerId, streamId, client);
         this.nextSequence = firstSequence;
         this.listener = listener;
+        this.window = new StreamWindow(service.memory);
+        this.isPipelined = client != null;
         this.loginVersion = service.catalogs.getCatalog().getVersion();
         this.entryMemory = service.memory.openReservation();
     }
@@ -157,13 +160,20 @@ public final class IngestStream {
             return end.copy();
         }
         CompletableFuture<Void> capacity = new CompletableFuture<>();
-        service.environment.getScheduler().execute(() -> {
-            capacityWaiters.add(capacity);
+        long arrivalNanos = service.environment.getClock().getNanos();
+        Runnable task = () -> {
+            lastArrivalNanos = arrivalNanos;
+            window.addWaiter(capacity);
             CompletableFuture<?> stored =
                     isAcceptingInput() ? addSegment(segment, isLast, refusal) : completedFuture(null);
             stored.whenComplete((_, _) -> segmentMemory.close());
             advance();
-        });
+        };
+        if (isPipelined && isLast && segment.bytes().length < MAX_LAZY_SEGMENT_BYTES) {
+            service.blobWriter.getScheduler().executeBeforeClose(task);
+        } else {
+            service.environment.getScheduler().execute(task);
+        }
         return capacity;
     }
 
@@ -176,7 +186,7 @@ public final class IngestStream {
             ValidSegment segment, boolean isLast, @Nullable LockstepException validationFailure) {
         PendingEntry entry = openEntry != null ? openEntry : new PendingEntry(nextSequence);
         entry.sizeBytes += segment.bytes().length;
-        LockstepException violation = findViolation(entry, segment, isLast);
+        LockstepException violation = entry.findViolation(segment, isLast);
         if (violation != null) {
             addRefusal(violation);
             return completedFuture(null);
@@ -202,51 +212,53 @@ public final class IngestStream {
             nextSequence += producerId == null ? 0 : entry.transactionCount;
             entries.add(entry);
         }
-        windowBytes += sizeBytes;
+        window.addBytes(sizeBytes);
         storeChunk(entry, segment.bytes(), isLast ? 0 : sizeBytes);
         return entry.chunks.getLast();
-    }
-
-    private @Nullable LockstepException findViolation(PendingEntry entry, ValidSegment segment, boolean isLast) {
-        if (segment.transactionCount() != 1 && (!isLast || openEntry != null || segment.transactionCount() == 0)) {
-            return LockstepException.format(
-                    ErrorCode.PROTOCOL_VIOLATION,
-                    "transactionCount=%d must be positive, and 1 in a chunk",
-                    segment.transactionCount());
-        }
-        if (segment.bytes().length > MAX_SEGMENT_BYTES) {
-            return LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED, "one change exceeds the limit of %d encoded bytes", MAX_SEGMENT_BYTES);
-        }
-        if (entry.sizeBytes > MAX_TRANSACTION_BYTES || entry.chunks.size() >= MAX_CHUNK_COUNT) {
-            return LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the transaction exceeds the limit of %d encoded bytes in %d chunks",
-                    MAX_TRANSACTION_BYTES,
-                    MAX_CHUNK_COUNT);
-        }
-        return null;
     }
 
     /** Writes a chunk to the log. If its entry is refused, a producer's chunk is hashed instead. */
     private void storeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
         CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
                 ? failedFuture(entry.refusal)
-                : service.blobWriter.writeSegment(this, bytes).thenApply(PendingEntry.SavedChunk::new);
+                : service.blobWriter
+                        .writeSegment(this, bytes, classifySegment(entry), lastArrivalNanos)
+                        .thenApply(PendingEntry.SavedChunk::new);
         CompletableFuture<PendingEntry.Chunk> stored = saved.exceptionallyCompose(failure -> {
             entry.refuse(LockstepException.from(failure));
             return resolver == null || state == State.CLOSED
                     ? failedFuture(failure)
                     : service.retryHasher.hashSegment(bytes).thenApply(PendingEntry.HashedChunk::new);
         });
-        entry.chunks.add(stored);
-        entry.unstoredChunkCount++;
+        entry.addChunk(stored);
+        if (!entry.hasContent()) {
+            stageLastChunk(entry);
+        }
         Consumer<Object> completion = _ -> {
-            entry.unstoredChunkCount--;
-            windowBytes -= releasedWindowBytes;
+            entry.finishChunk();
+            window.addBytes(-releasedWindowBytes);
             advance();
         };
         service.environment.whenComplete(stored, completion, completion::accept);
+    }
+
+    private void stageLastChunk(PendingEntry entry) {
+        int chunkIndex = entry.chunks.size() - 1;
+        entry.chunks.getFirst().thenAcceptBoth(entry.chunks.getLast(), (first, last) -> {
+            if (first instanceof PendingEntry.SavedChunk(BlobSlice firstChunk)
+                    && last instanceof PendingEntry.SavedChunk(BlobSlice chunk)) {
+                service.workers.stageChunk(firstChunk, chunkIndex, chunk);
+            }
+        });
+    }
+
+    private BlobWriter.SegmentKind classifySegment(PendingEntry entry) {
+        if (!entry.hasContent() || !entry.chunks.isEmpty()) {
+            return BlobWriter.SegmentKind.CHUNK;
+        }
+        return entry.transactionCount == 1 && entries.size() == 1
+                ? BlobWriter.SegmentKind.SYNCHRONOUS
+                : BlobWriter.SegmentKind.PIPELINED;
     }
 
     private void addRefusal(LockstepException refusal) {
@@ -270,10 +282,8 @@ public final class IngestStream {
         if (state == State.CLOSED) {
             end.complete(null);
         }
-        if (state == State.CLOSED || windowBytes < (service.memory.isUnderPressure() ? 1 : WINDOW_BYTES)) {
-            List<CompletableFuture<Void>> waiters = List.copyOf(capacityWaiters);
-            capacityWaiters.clear();
-            waiters.forEach(waiter -> waiter.complete(null));
+        if (state == State.CLOSED || window.hasCapacity()) {
+            window.releaseWaiters();
         }
     }
 
@@ -298,7 +308,7 @@ public final class IngestStream {
         int count = (int) Math.min(maxCount, (long) head.transactionCount - head.skipCount);
         head.skipCount += count;
         if (head.skipCount == head.transactionCount) {
-            windowBytes -= entries.remove().windowBytes;
+            window.addBytes(-entries.remove().windowBytes);
         }
         return count;
     }
@@ -320,7 +330,7 @@ public final class IngestStream {
             return;
         }
         for (PendingEntry entry : entries) {
-            if (entry.isSubmitted || entry.outcome != null) {
+            if (entry.getState() == PendingEntry.State.SUBMITTED || entry.getState() == PendingEntry.State.ACCEPTED) {
                 continue;
             }
             if (!entry.isStored()
@@ -344,7 +354,7 @@ public final class IngestStream {
     }
 
     private void submitEntry(PendingEntry entry) {
-        entry.isSubmitted = true;
+        entry.beginSubmission();
         inFlightCount++;
         InputEntry input = entry.toInputEntry(producerId, streamId, entry != entries.getFirst());
         service.environment.whenComplete(
@@ -354,11 +364,10 @@ public final class IngestStream {
     }
 
     private void handleOutcome(PendingEntry entry, EntryOutcome outcome) {
-        entry.isSubmitted = false;
+        entry.finishSubmission(outcome);
         inFlightCount--;
         switch (outcome) {
-            case EntryOutcome.Accepted accepted -> entry.outcome = accepted;
-            case EntryOutcome.Mismatch _ -> {}
+            case EntryOutcome.Accepted _, EntryOutcome.Mismatch _ -> {}
             case EntryOutcome.StaleCatalog(long version) ->
                 requiredCatalogVersion = Math.max(requiredCatalogVersion, version);
             case EntryOutcome.Refused refused -> entry.refusal = refused.toException();

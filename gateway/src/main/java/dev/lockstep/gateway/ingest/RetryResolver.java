@@ -183,12 +183,15 @@ final class RetryResolver {
         CompletableFuture<long[]> retryHashes = concatenateHashes(leadingEntries.stream()
                 .takeWhile(entry -> entry.getNextSequence() <= endSequence)
                 .map(entry -> hashFromIndex(
-                        entry.chunks.stream().map(CompletableFuture::join).toList(), entry.skipCount)));
+                        entry.chunks.stream().map(CompletableFuture::join).toList(),
+                        entry.transactionCount,
+                        entry.skipCount)));
         CompletableFuture<long[]> originalHashes = concatenateHashes(leadingOriginals.stream()
                 .map(SequencedEntry::entry)
                 .takeWhile(entry -> entry.getFirstAppliedSequence() <= endSequence)
-                .map(entry -> hashFromIndex(Lists.transform(entry.chunks(), PendingEntry.SavedChunk::new), (int)
-                        Math.max(entry.skipCount(), firstSequence - entry.firstSequence()))));
+                .map(entry -> hashFromIndex(
+                        Lists.transform(entry.chunks(), PendingEntry.SavedChunk::new), entry.transactionCount(), (int)
+                                Math.max(entry.skipCount(), firstSequence - entry.firstSequence()))));
         return retryHashes.thenCombine(originalHashes, (retried, original) -> {
             int count = (int) (endSequence - firstSequence + 1);
             int mismatchIndex = Arrays.mismatch(retried, 0, count, original, 0, count);
@@ -211,9 +214,11 @@ final class RetryResolver {
         return entries.subList(0, count);
     }
 
-    private CompletableFuture<long[]> hashFromIndex(List<? extends PendingEntry.Chunk> chunks, int firstIndex) {
-        return service.retryHasher
-                .hashChunks(chunks)
+    private CompletableFuture<long[]> hashFromIndex(
+            List<? extends PendingEntry.Chunk> chunks, int transactionCount, int firstIndex) {
+        int chunksPerSegment = transactionCount == 1 ? chunks.size() : 1;
+        return concatenateHashes(
+                        Lists.partition(chunks, chunksPerSegment).stream().map(service.retryHasher::hashChunks))
                 .thenApply(hashes -> Arrays.copyOfRange(hashes, firstIndex, hashes.length));
     }
 

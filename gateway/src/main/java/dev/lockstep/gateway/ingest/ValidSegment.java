@@ -107,14 +107,26 @@ public record ValidSegment(
         entry.tables.stream()
                 .sorted(Comparator.comparingInt(TableDefinition::id))
                 .forEach(table -> {
-                    if (!catalog.hasTable(table)) {
-                        throw LockstepException.format(
-                                ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
-                    }
+                    checkDefinition(catalog, table, ErrorCode.CATALOG_CONFLICT);
                     if (userName != null) {
-                        getWritableTable(catalog, userName, table.name());
+                        getWritableTable(
+                                catalog,
+                                userName,
+                                catalog.getRelation(table.id()).name());
                     }
                 });
+    }
+
+    /** Throws unless changes that were encoded under {@code table} are valid in {@code catalog}, with {@code alteredCode} if the table still exists. */
+    public static void checkDefinition(Catalog catalog, TableDefinition table, ErrorCode alteredCode) {
+        if (catalog.findRelation(table.id()) == null) {
+            throw LockstepException.format(ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
+        } else if (!catalog.hasTable(table)) {
+            throw LockstepException.format(
+                    alteredCode,
+                    "table \"%s\" was altered: one of its earlier names has another meaning, or a new column needs a value",
+                    table.name());
+        }
     }
 
     /** Returns the table, or throws unless the user may write it. */

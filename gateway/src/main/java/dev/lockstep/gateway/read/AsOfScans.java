@@ -40,7 +40,8 @@ final class AsOfScans {
         FallbackScan(Snapshot snapshot, ReadRequest request) {
             this.snapshot = snapshot;
             this.request = request;
-            this.isReconstructed = request.timestamp() <= partlyCompactedTimestamp && isInWindow(request);
+            this.isReconstructed =
+                    request.timestamp() <= partlyCompactedTimestamp && isReconstructible(snapshot, request);
             this.scan =
                     isReconstructed ? openReconstruction(snapshot, request) : router.openLiveScan(snapshot, request);
         }
@@ -53,7 +54,9 @@ final class AsOfScans {
         }
 
         private CompletableFuture<Result> handleFailure(LockstepException failure) {
-            if (failure.getCode() != ErrorCode.TIMESTAMP_COMPACTED || isReconstructed || !isInWindow(request)) {
+            if (failure.getCode() != ErrorCode.TIMESTAMP_COMPACTED
+                    || isReconstructed
+                    || !isReconstructible(snapshot, request)) {
                 throw failure;
             }
             if (hasReturnedPages) {
@@ -76,8 +79,13 @@ final class AsOfScans {
         return new FallbackScan(snapshot, request);
     }
 
-    private boolean isInWindow(ReadRequest request) {
-        return request.timestamp() >= timeline.getPublishedTimestamp() - StateStore.HISTORY_MILLIS;
+    /** A view can be rewound for as long as its feed history is kept. */
+    private boolean isReconstructible(Snapshot snapshot, ReadRequest request) {
+        long historyMillis = snapshot.catalog().getRelation(request.relationId()) instanceof CatalogView view
+                ? view.historyRetention().toMillis()
+                : 0;
+        return request.timestamp()
+                >= timeline.getPublishedTimestamp() - Math.max(StateStore.HISTORY_MILLIS, historyMillis);
     }
 
     private RowScan openReconstruction(Snapshot snapshot, ReadRequest request) {

@@ -59,14 +59,24 @@ public final class ClusterScan implements RowScan {
         return checkView().thenCompose(_ -> freshness).thenCompose(_ -> result);
     }
 
-    /** Only a source makes a table unavailable, and never a system table. */
+    /** Checks that no source has made a user's table unavailable, and that CREATE TABLE AS was not still filling it. */
     private CompletableFuture<Void> checkTable(CatalogRelation table) {
-        if (!ConnectorTable.hasAllTables(snapshot.catalog()) || table.name().contains(".")) {
+        boolean mayBeUnfilled = snapshot.isAsOf() && snapshot.catalog().getRenameVersion(table.id()) > 0;
+        if (!mayBeUnfilled
+                && (!ConnectorTable.hasAllTables(snapshot.catalog())
+                        || table.name().contains("."))) {
             return CompletableFuture.completedFuture(null);
         }
         return viewStates
                 .getViewState(snapshot.catalog(), table.id(), request.timestamp())
                 .thenAccept(state -> {
+                    if (mayBeUnfilled && state.isRenamedLater()) {
+                        throw LockstepException.format(
+                                ErrorCode.UNDEFINED_TABLE,
+                                "table \"%s\" was created after timestamp=%d",
+                                table.name(),
+                                request.timestamp());
+                    }
                     if (state.error() != null) {
                         throw LockstepException.format(
                                 state.error().code(),

@@ -9,7 +9,6 @@ import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,6 @@ public final class SnapshotChooser {
     /** A client's own commit is published within milliseconds, so a short wait avoids refusing its next read. */
     private static final Duration MIN_TIMESTAMP_WAIT = Duration.ofMillis(100);
 
-    private static final Duration MAX_GATHER_DELAY = Duration.ofMillis(10);
-
     private static final long MAX_PROBE_AGE_MILLIS = 10_000;
 
     /** A min_timestamp below this, which is in the year 2001, is a placeholder such as 0 and no cluster's timestamp. */
@@ -36,15 +33,18 @@ public final class SnapshotChooser {
     private final Supplier<ClusterHistory> history;
     private final CatalogCache catalogs;
     private final Timeline timeline;
+    private final StrictSnapshots strictSnapshots;
     private final TimestampAges ages = new TimestampAges();
     private volatile @Nullable Long freshAsOfMillis;
     private boolean isProbing;
-    private long lastStrictTimestamp;
-    private CompletableFuture<Void> gatherEnd = CompletableFuture.completedFuture(null);
-    private @Nullable CompletableFuture<Snapshot> gatheredReads;
 
     public SnapshotChooser(
-            Environment environment, Supplier<ClusterHistory> history, CatalogCache catalogs, Timeline timeline) {
+            Environment environment,
+            Supplier<ClusterHistory> history,
+            CatalogCache catalogs,
+            Timeline timeline,
+            StrictSnapshots strictSnapshots) {
+        this.strictSnapshots = strictSnapshots;
         this.environment = environment;
         this.history = history;
         this.catalogs = catalogs;
@@ -68,6 +68,7 @@ public final class SnapshotChooser {
                 environment.getClock().getWallMillis() - timeline.getPublishedTimestamp());
     }
 
+    /** Thread-safe. */
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
         long minTimestamp = options.requestedMinTimestamp();
         if (minTimestamp < MIN_REAL_TIMESTAMP) {
@@ -85,36 +86,18 @@ public final class SnapshotChooser {
     }
 
     private CompletableFuture<Snapshot> chooseSnapshot(ReadOptions options) {
-        if (options.asOfTimestamp() != null) {
-            return acquireEarlier(options.asOfTimestamp());
+        Long asOfTimestamp = options.asOfTimestamp();
+        if (asOfTimestamp != null) {
+            return EventLoopCalls.callOnEventLoop(environment, () -> acquireEarlier(asOfTimestamp));
         }
-        if (options.maxStalenessMillis() != null) {
-            return acquireBounded(options.maxStalenessMillis(), options.minTimestamp());
+        Long maxStalenessMillis = options.maxStalenessMillis();
+        if (maxStalenessMillis != null) {
+            return EventLoopCalls.callOnEventLoop(
+                    environment, () -> acquireBounded(maxStalenessMillis, options.minTimestamp()));
         }
-        return acquireStrict()
+        return strictSnapshots
+                .acquireSnapshot()
                 .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot));
-    }
-
-    /**
-     * While the last strict timestamp is unpublished, a new read waits for the workers anyway. Such reads are gathered
-     * briefly, so that they share a quorum read and their packets to and from the workers.
-     */
-    private CompletableFuture<Snapshot> acquireStrict() {
-        if (gatheredReads != null && !gatherEnd.isDone()) {
-            return gatheredReads;
-        }
-        CompletableFuture<Void> end = timeline.awaitTimestamp(lastStrictTimestamp);
-        if (!end.isDone()) {
-            environment.getScheduler().schedule(MAX_GATHER_DELAY, () -> end.complete(null));
-        }
-        gatherEnd = end;
-        gatheredReads = end.handle((_, _) -> catalogs.acquireStrictSnapshot())
-                .thenCompose(Function.identity())
-                .thenApply(snapshot -> {
-                    lastStrictTimestamp = snapshot.timestamp();
-                    return snapshot;
-                });
-        return gatheredReads;
     }
 
     private CompletableFuture<Snapshot> acquireEarlier(long timestamp) {

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.read;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.worker.client.WorkerClient;
@@ -28,6 +29,7 @@ public final class ViewStates {
     private final Timeline timeline;
     private final WorkerClient workers;
     private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
+    private final SequencedMap<Long, CompletableFuture<OutputChecksum>> checksums = new LinkedHashMap<>();
     private final SequencedMap<ViewTimestamp, CompletableFuture<Long>> lastGoodTimestamps = new LinkedHashMap<>();
     private final SequencedMap<Long, CompletableFuture<WithheldSnapshots>> withheldSnapshots = new LinkedHashMap<>();
 
@@ -58,7 +60,9 @@ public final class ViewStates {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
                 .thenApply(state -> new ViewState(
-                        catalog.getCreationVersion(viewId) <= state.activeCatalogVersion(), state.findError(viewId)));
+                        catalog.getCreationVersion(viewId) <= state.activeCatalogVersion(),
+                        state.findError(viewId),
+                        catalog.getRenameVersion(viewId) > state.activeCatalogVersion()));
     }
 
     /** Returns whether a catalog version is active at timestamp, once that is published. */
@@ -90,6 +94,10 @@ public final class ViewStates {
                 strictTimestamp,
                 () -> timeline.awaitTimestamp(laterTimestamp)
                         .thenCompose(_ -> workers.getCoordinator().getWithheldSnapshots(laterTimestamp)));
+    }
+
+    CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
+        return computeCached(checksums, timestamp, () -> workers.readChecksum(timestamp));
     }
 
     private CompletableFuture<Timeline.State> getState(long timestamp) {

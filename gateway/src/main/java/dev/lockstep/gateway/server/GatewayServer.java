@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.binary.BinaryService;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.ForegroundLoops;
 import dev.lockstep.gateway.connection.PortProtocol;
 import dev.lockstep.gateway.http.HttpService;
 import dev.lockstep.gateway.http.MetricsSource;
@@ -16,6 +17,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -27,13 +29,15 @@ public final class GatewayServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 8192;
 
     private final GatewayOptions options;
-    private final EventLoopGroup eventLoops;
+    private final EventLoopGroup foregroundLoops;
+    private final EventLoopGroup backgroundLoops;
     private final int httpPort;
     private final int clientPort;
 
     private GatewayServer(Gateway gateway, GatewayOptions options, MetricsSource metricsSource) {
         this.options = options;
-        this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
+        this.backgroundLoops = Sockets.createEventLoops("gateway-background", options.ioThreadCount());
+        this.foregroundLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
         try {
             clientPort = bindPort(options.clientAddress(), new BinaryService(context));
@@ -60,13 +64,15 @@ public final class GatewayServer implements AutoCloseable {
 
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        for (EventLoopGroup eventLoops : List.of(backgroundLoops, foregroundLoops)) {
+            eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     private int bindPort(InetSocketAddress address, PortProtocol protocol) {
         AtomicInteger connectionCount = new AtomicInteger();
         ChannelFuture bound = new ServerBootstrap()
-                .group(eventLoops)
+                .group(backgroundLoops)
                 .channel(Sockets.getServerChannelClass())
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -96,6 +102,7 @@ public final class GatewayServer implements AutoCloseable {
             channel.pipeline().addLast(options.sslContext().newHandler(channel.alloc()));
         }
         if (count <= options.maxConnectionCount()) {
+            ForegroundLoops.setTarget(channel, foregroundLoops);
             protocol.serveChannel(channel);
         } else if (count - options.maxConnectionCount() <= MAX_REFUSED_CONNECTION_COUNT) {
             protocol.refuseChannel(

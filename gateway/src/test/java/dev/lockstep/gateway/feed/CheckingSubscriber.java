@@ -3,12 +3,14 @@ package dev.lockstep.gateway.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DeltaDecoder;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.gateway.feed.FakeFeedSource.Row;
-import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
@@ -29,7 +31,9 @@ final class CheckingSubscriber {
     private final Map<Integer, Map<Row, Long>> contentsByViewIndex = new HashMap<>();
     private FeedService.Feed feed;
     private boolean isWritable = true;
+    Runnable eventListener = () -> {};
     private boolean isResumable;
+    private FeedFormat format;
 
     /** False for a client that keeps nothing but the timestamp. */
     boolean vouchesForCursor;
@@ -49,6 +53,7 @@ final class CheckingSubscriber {
     void connect() {
         disconnect();
         isWritable = true;
+        format = source.getLatestTimestamp() % 3 == 0 ? ColumnarFormat.INSTANCE : DeltaFormat.INSTANCE;
         FeedRequest request = new FeedRequest("reader", views, cursor, intervalMillis, vouchesForCursor && isResumable);
         feed = hub.openFeed(request, new Sink(request));
     }
@@ -80,6 +85,7 @@ final class CheckingSubscriber {
         cursor = event.timestamp();
         isResumable = event.isResumable();
         eventCount++;
+        eventListener.run();
     }
 
     private void checkOrder(FeedEvent event) {
@@ -111,10 +117,18 @@ final class CheckingSubscriber {
         assertThat(contents).isEqualTo(expected);
     }
 
-    private static Map<Row, Long> decodeRows(List<FeedEvent.Part> parts) {
+    private Map<Row, Long> decodeRows(List<FeedEvent.Part> parts) {
         Batch batch = new Batch(FakeFeedSource.COLUMNS.size());
         ValuePool pool = new ValuePool();
-        new RowPage(parts.stream().map(FeedEvent.Part::bytes).toList(), null).appendTo(batch, pool);
+        for (FeedEvent.Part part : parts) {
+            if (format instanceof DeltaFormat) {
+                new DeltaDecoder().decode(new ByteReader(part.bytes()), batch, pool);
+            } else {
+                new ColumnCodec().decodeBatch(new ByteReader(part.bytes()), batch, pool);
+            }
+        }
+        assertThat(batch.getRowCount())
+                .isEqualTo(parts.stream().mapToInt(FeedEvent.Part::rowCount).sum());
         Map<Row, Long> rows = new HashMap<>();
         for (int index = 0; index < batch.getRowCount(); index++) {
             Row row = new Row(
@@ -139,7 +153,7 @@ final class CheckingSubscriber {
 
         @Override
         public FeedFormat getFormat() {
-            return ColumnarFormat.INSTANCE;
+            return format;
         }
 
         @Override

@@ -9,6 +9,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.output.Consolidator;
 import dev.lockstep.query.feed.FeedView;
 import java.util.Collections;
 import java.util.stream.IntStream;

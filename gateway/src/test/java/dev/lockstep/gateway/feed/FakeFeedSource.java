@@ -70,6 +70,8 @@ final class FakeFeedSource implements FeedSource {
     private Catalog catalog;
     private boolean hasFaults = true;
     int historyReadCount;
+    int pageTimestampCount = 50;
+    int replyDelayMillis;
     int snapshotReadCount;
     long oldestRetainedTimestamp;
 
@@ -212,8 +214,25 @@ final class FakeFeedSource implements FeedSource {
                 throw new LockstepException(ErrorCode.UNAVAILABLE, "injected");
             }
             return steps.tailMap(afterTimestamp, false).values().stream()
-                    .limit(50)
+                    .limit(pageTimestampCount)
                     .map(step -> selectRows(step.output(), 0, selection))
+                    .toList();
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<CompletedTimestamp>> readMergedHistory(
+            ViewSelection selection, long afterTimestamp, long throughTimestamp, int maxBytes) {
+        return readHistory(selection, afterTimestamp, maxBytes).thenApply(_ -> {
+            List<CompletedTimestamp> range =
+                    steps.subMap(afterTimestamp, false, throughTimestamp, true).values().stream()
+                            .map(step -> selectRows(step.output(), 0, selection))
+                            .toList();
+            List<ViewDelta> deltas =
+                    range.stream().flatMap(output -> output.deltas().stream()).toList();
+            return range.stream()
+                    .map(output -> output.withDeltas(
+                            0, output.timestamp() == range.getLast().timestamp() ? deltas : List.of()))
                     .toList();
         });
     }
@@ -221,6 +240,16 @@ final class FakeFeedSource implements FeedSource {
     @Override
     public CompletableFuture<Void> checkCursor(long cursor) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
+        return CompletableFuture.completedFuture(OutputChecksum.UNKNOWN);
+    }
+
+    @Override
+    public long getClusterId() {
+        return 1;
     }
 
     @Override
@@ -295,6 +324,9 @@ final class FakeFeedSource implements FeedSource {
 
     private <T> CompletableFuture<T> reply(Supplier<T> answer) {
         return CompletableFuture.supplyAsync(
-                answer, task -> environment.getScheduler().schedule(Duration.ofMillis(random.nextInt(20)), task));
+                answer,
+                task -> environment
+                        .getScheduler()
+                        .schedule(Duration.ofMillis(replyDelayMillis + random.nextInt(20)), task));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Scheduler;
 import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.output.ViewSelection;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,12 +37,14 @@ class FeedHubTest {
     private Simulation simulation;
     private FakeFeedSource source;
     private FeedHub hub;
+    private Scheduler scheduler;
 
     private void startHub(long seed) {
         simulation = new Simulation(seed);
         simulation.addNode(new Address("gateway", 1), environment -> {
             source = new FakeFeedSource(environment);
             hub = new FeedHub(environment, source);
+            scheduler = environment.getScheduler();
             environment.getScheduler().scheduleRepeating(Duration.ofMillis(20), () -> source.advanceTimestamp(hub));
         });
         simulation.runFor(Duration.ofMillis(100));
@@ -69,6 +73,16 @@ class FeedHubTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void deliversExactContentsThroughErrorsGapsStallsAndReconnections(long seed) {
+        runRandomSubscribers(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void deliversExactContentsToSinksThatHoldOneEvent(long seed) {
+        runRandomSubscribers(seed, true);
+    }
+
+    private void runRandomSubscribers(long seed, boolean hasSmallSinks) {
         startHub(seed);
         RandomGenerator random = simulation.getRandom();
         List<CheckingSubscriber> subscribers = new ArrayList<>();
@@ -86,6 +100,7 @@ class FeedHubTest {
             }
             CheckingSubscriber subscriber = subscribers.get(random.nextInt(subscribers.size()));
             subscriber.vouchesForCursor = random.nextBoolean();
+            subscriber.eventListener = hasSmallSinks ? () -> blockBriefly(subscriber) : () -> {};
             switch (random.nextInt(5)) {
                 case 0 -> subscriber.disconnect();
                 case 1 -> subscriber.setWritable(false);
@@ -96,7 +111,7 @@ class FeedHubTest {
         }
         source.stopFaults();
         subscribers.forEach(CheckingSubscriber::connect);
-        simulation.runFor(Duration.ofSeconds(3));
+        simulation.runFor(Duration.ofSeconds(hasSmallSinks ? 15 : 3));
         assertThat(subscribers).allSatisfy(subscriber -> {
             assertThat(subscriber.failure).isNull();
             assertThat(subscriber.cursor).isGreaterThan(source.getLatestTimestamp() - 400);
@@ -128,6 +143,58 @@ class FeedHubTest {
         assertThat(subscribers.getFirst().eventCount - eventCount)
                 .as("history is merged into few events")
                 .isLessThan(20);
+    }
+
+    @Test
+    void continuesAfterAFeedClosesDuringItsEvent() {
+        startHealthyHub();
+        CheckingSubscriber closing = subscribe(0, bindView(1, null));
+        CheckingSubscriber other = subscribe(0, bindView(2, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        closing.eventListener = closing::disconnect;
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(other.cursor)
+                .isGreaterThan(source.getLatestTimestamp() - 100)
+                .isGreaterThan(closing.cursor);
+    }
+
+    @Test
+    void readsEachPageOnceForASinkThatHoldsOneEvent() {
+        startHealthyHub();
+        CheckingSubscriber subscriber = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        subscriber.disconnect();
+        simulation.runFor(Duration.ofSeconds(30));
+        source.historyReadCount = 0;
+        subscriber.eventListener = () -> blockBriefly(subscriber);
+        subscriber.connect();
+        simulation.runFor(Duration.ofSeconds(8));
+        assertThat(subscriber.cursor).isGreaterThan(source.getLatestTimestamp() - 100);
+        assertThat(source.historyReadCount).isLessThan(40);
+    }
+
+    private void blockBriefly(CheckingSubscriber subscriber) {
+        subscriber.setWritable(false);
+        scheduler.schedule(Duration.ofMillis(1), () -> subscriber.setWritable(true));
+    }
+
+    @Test
+    void advancesEverySubscriberWhileHistoryIsSlowerThanTheLiveOutput() {
+        startHealthyHub();
+        List<CheckingSubscriber> subscribers =
+                Stream.generate(() -> subscribe(0, bindView(1, null))).limit(10).toList();
+        simulation.runFor(Duration.ofSeconds(1));
+        subscribers.forEach(CheckingSubscriber::disconnect);
+        long cursor = source.getLatestTimestamp();
+        simulation.runFor(Duration.ofSeconds(5));
+        source.pageTimestampCount = 1;
+        source.replyDelayMillis = 40;
+        for (CheckingSubscriber subscriber : subscribers) {
+            subscriber.connect();
+            simulation.runFor(Duration.ofMillis(500));
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(subscribers).allMatch(subscriber -> subscriber.cursor > cursor);
     }
 
     @Test

@@ -55,6 +55,8 @@ final class OperatorFormatter {
             case Operator.Exchange exchange ->
                 exchange.columns().isEmpty() ? "to one shard" : "by " + formatColumns(exchange.columns(), node);
             case Operator.Index index -> outputs + " by " + formatColumns(index.keyColumns(), node);
+            case Operator.Bypass bypass ->
+                "skips the exchange while the joined table has up to about " + bypass.maxRowCount() + " rows";
             case Operator.Union _, Operator.Input _ -> "";
             case Operator.Aggregate _ -> "by " + formatList(names.getInputNames(node));
             case Operator.OrderedAggregate _ -> outputs;
@@ -81,7 +83,10 @@ final class OperatorFormatter {
             case MULTIMAP -> "with many right rows per key";
         };
         return join.kind() + " on " + formatColumns(join.leftKeys(), node)
-                + formatCondition(names.formatExpression(join.residual(), node), join.residual()) + ", " + access;
+                + formatCondition(names.formatExpression(join.residual(), node), join.residual()) + ", " + access
+                + (join.comparisons().isEmpty()
+                        ? ""
+                        : ", sorted for " + formatList(names.formatExpressions(join.comparisons(), node)));
     }
 
     private String formatSink(Operator.Sink sink, PhysicalNode node) {

@@ -193,7 +193,7 @@ record ChainRequest(
         for (Expression argument : listOperands(call)) {
             if (!getChain().isNonNull(argument)
                     || (call.function() == AggregateFunction.COUNT && Expressions.isFallible(argument))) {
-                conditions.add(Scalars.createIsNotNull(argument));
+                conditions.addAll(Expressions.splitConjuncts(SumExpansion.createIsNotNull(argument, getChain())));
             }
         }
         return new MeasureDefinition(conditions.build(), null);
@@ -211,7 +211,10 @@ record ChainRequest(
         Expression argument = call.arguments().getFirst();
         return getChain().steps().isEmpty()
                 ? List.of(new SumTerm(List.of(), argument, false))
-                : SumTerm.split(argument);
+                : SumTerm.split(argument).stream()
+                        .flatMap(term ->
+                                factorsProducts ? SumExpansion.expandTerm(term, getChain()).stream() : Stream.of(term))
+                        .toList();
     }
 
     MeasureDefinition getSum(SumTerm term) {

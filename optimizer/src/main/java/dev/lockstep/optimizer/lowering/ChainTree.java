@@ -86,7 +86,41 @@ final class ChainTree {
         }
         List<RowStream> partialSums = new ArrayList<>();
         clusters.forEach(cluster -> lowerCluster(branch, cluster, partialSums));
+        clusters.forEach(cluster ->
+                lowerSharingAggregations(branch, cluster.getStep().getLeftKeys(), aggregations, partialSums));
         lowerAggregations(branch, aggregations, partialSums);
+    }
+
+    /**
+     * Lowers and removes the {@code aggregations} that can share an exchange by {@code joinKeys} with a finer one. An integer by which
+     * a table is joined has enough values to spread the groups.
+     */
+    private void lowerSharingAggregations(
+            Branch parent, List<Expression> joinKeys, List<ChainRequest> aggregations, List<RowStream> partialSums) {
+        if (!sumsEarly || joinKeys.size() != 1 || !joinKeys.getFirst().type().isInteger()) {
+            return;
+        }
+        List<ChainRequest> candidates = aggregations.stream()
+                .filter(request -> request.outputs().containsAll(joinKeys)
+                        && !parent.stream().isColocated(request.outputs())
+                        && request.findUnappliedPredicates(parent.stream()).isEmpty())
+                .sorted(Comparator.comparingInt(request -> -request.outputs().size()))
+                .toList();
+        List<ChainRequest> sharing = candidates.stream()
+                .filter(request -> candidates.getFirst().outputs().containsAll(request.outputs()))
+                .toList();
+        if (sharing.stream()
+                        .map(request -> Set.copyOf(request.outputs()))
+                        .distinct()
+                        .count()
+                > 1) {
+            aggregations.removeAll(sharing);
+            Branch unfiltered = fork(parent, sharing);
+            Branch narrowed = unfiltered.narrow(joinKeys, true);
+            offerForRollUp(unfiltered, narrowed.stream(), partialSums);
+            lowerAggregations(
+                    narrowed.withStream(narrowed.stream().exchange(joinKeys)), narrowed.requests(), new ArrayList<>());
+        }
     }
 
     private boolean assignToCluster(Branch branch, ChainRequest aggregation, List<JoinCluster> clusters) {
@@ -121,7 +155,7 @@ final class ChainTree {
                     cluster.getMembers().size(),
                     joinKeys);
         }
-        lowerLevel(new JoinLowering(opener).join(narrowed, cluster.getStep()));
+        lowerLevel(new JoinLowering(opener, rules.contains(Rule.REPLICATE_TABLES)).join(narrowed, cluster.getStep()));
     }
 
     /** Lowers the requests after the first {@code memberCount}, and returns the left input of the members' join. */

@@ -48,9 +48,9 @@ final class JoinCluster {
         List<JoinCluster> clusters = new ArrayList<>();
         for (JoinCluster singleton : singletons) {
             clusters.stream()
-                    .filter(cluster -> cluster.canAbsorb(singleton))
+                    .filter(cluster -> cluster.canMergeCluster(singleton))
                     .findFirst()
-                    .ifPresentOrElse(cluster -> cluster.absorb(singleton), () -> clusters.add(singleton));
+                    .ifPresentOrElse(cluster -> cluster.mergeCluster(singleton), () -> clusters.add(singleton));
         }
         return clusters;
     }
@@ -80,7 +80,7 @@ final class JoinCluster {
         return accepted;
     }
 
-    private boolean canAbsorb(JoinCluster other) {
+    private boolean canMergeCluster(JoinCluster other) {
         if (!step.equals(other.step)) {
             return false;
         }
@@ -89,7 +89,7 @@ final class JoinCluster {
                 || (hasSameFilter && getWideKeys().containsAll(other.getWideKeys()));
     }
 
-    private void absorb(JoinCluster other) {
+    private void mergeCluster(JoinCluster other) {
         keys.addAll(other.keys);
         members.addAll(other.members);
     }

@@ -18,5 +18,7 @@ public enum Rule {
     /** A coarse aggregate reads the partial sums of a finer one. */
     ROLL_UP,
     /** A join on a table's primary key probes the table instead of a copy. */
-    PROBE_TABLES
+    PROBE_TABLES,
+    /** Under aggregates, a table that may be small is copied to every shard while it is, which saves an exchange. */
+    REPLICATE_TABLES
 }

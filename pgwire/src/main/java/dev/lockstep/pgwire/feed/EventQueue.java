@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedQueueSize;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
@@ -18,13 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounded buffer between a feed and a session's thread. When it is full, the feed pauses. */
 final class EventQueue implements FeedSink, AutoCloseable {
-    private static final int MAX_QUEUED_BYTES = 1 << 18;
-    private static final int EVENT_OVERHEAD_BYTES = 128;
 
     private final FeedFormat format;
     private final Deque<FeedEvent> events = new ArrayDeque<>();
+    private final FeedQueueSize queueSize = new FeedQueueSize();
     private FeedService.@Nullable Feed feed;
-    private long queuedBytes;
+    private boolean needsResume;
     private String userName = "";
     private boolean isClosed;
     private boolean isStarted;
@@ -56,12 +56,12 @@ final class EventQueue implements FeedSink, AutoCloseable {
         FeedEvent event;
         boolean resumesFeed;
         synchronized (this) {
-            boolean wasWritable = isWritable();
             event = events.remove();
             releaseTakenEvent();
             takenEvent = event;
-            queuedBytes -= event.getSizeBytes() + EVENT_OVERHEAD_BYTES;
-            resumesFeed = !wasWritable && isWritable();
+            queueSize.removeEvent(event);
+            resumesFeed = needsResume && queueSize.canResume();
+            needsResume &= !resumesFeed;
         }
         if (resumesFeed) {
             requireNonNull(feed).resume();
@@ -80,7 +80,9 @@ final class EventQueue implements FeedSink, AutoCloseable {
 
     @Override
     public synchronized boolean isWritable() {
-        return failure == null && queuedBytes < MAX_QUEUED_BYTES;
+        boolean hasCapacity = queueSize.hasCapacity();
+        needsResume |= !hasCapacity;
+        return failure == null && hasCapacity;
     }
 
     @Override
@@ -100,7 +102,7 @@ final class EventQueue implements FeedSink, AutoCloseable {
             return;
         }
         events.add(event);
-        queuedBytes += event.getSizeBytes() + EVENT_OVERHEAD_BYTES;
+        queueSize.addEvent(event);
         change.complete(true);
     }
 
@@ -121,6 +123,7 @@ final class EventQueue implements FeedSink, AutoCloseable {
     private synchronized void releaseEvents() {
         isClosed = true;
         events.forEach(event -> QueuedParts.PROCESS.releaseEvent(event, userName));
+        events.forEach(queueSize::removeEvent);
         events.clear();
         releaseTakenEvent();
     }

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 record RowFeedFormat(
         FeedRows layout, SqlTimeZone zone, @Nullable RowEncoder encoder) implements FeedFormat {
+    private static final int ESTIMATED_CELL_BYTES = 16;
+
     @Override
     public byte[] encodeRows(FeedView view, long timestamp, Batch delta, ValuePool sourcePool) {
         ValuePool pool = new ValuePool();
         Batch rows = layout.createChangeRows(view, timestamp, delta, zone, sourcePool, pool);
         MessageBuffer output = new MessageBuffer();
+        output.getBytes().reserve(rows.getRowCount() * rows.getColumnCount() * ESTIMATED_CELL_BYTES);
         if (encoder == null) {
             new ColumnCodec().encodeBatch(rows, pool, output.getBytes());
         } else {

@@ -4,8 +4,6 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.pgwire.format.RowEncoder;
-import dev.lockstep.pgwire.wire.ClientChannel;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.budget.QueryMemory;
@@ -15,9 +13,8 @@ import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.sql.statement.Statement;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** An open SUBSCRIBE, read either as an endless cursor or as finished messages. It belongs to a session's thread. */
+/** An open SUBSCRIBE, read as an endless cursor. It belongs to a session's thread. */
 public final class Subscription implements RowCursor {
     private final SqlSession session;
     private final List<FeedView> views;
@@ -26,58 +23,42 @@ public final class Subscription implements RowCursor {
     private final ValuePool pool = new ValuePool();
     private final Batch rows;
     private final QueryMemory.Reservation reservation;
-    private @Nullable ColumnCodec codec;
+    private final boolean hasFingerprints;
+    private final ColumnCodec codec = new ColumnCodec();
     private boolean isAtTimestampEnd;
 
-    /**
-     * Opens the feed.
-     *
-     * @param encoder the encoder that {@link #streamMessages} will get, or null to use {@link #fetchBatch}
-     */
-    public Subscription(
-            Statement.Subscribe statement, FeedService feeds, SqlSession session, @Nullable RowEncoder encoder) {
+    /** Opens the feed. */
+    public Subscription(Statement.Subscribe statement, FeedService feeds, SqlSession session) {
         this.session = session;
+        hasFingerprints = statement.hasFingerprints();
         reservation = session.getWaiter().openHeapReservation();
-        views = statement.views().stream()
-                .map(item -> new FeedView(
-                        item.view().id(), item.view().name(), item.view().columns(), item.filter()))
-                .toList();
+        FeedRequest request = createRequest(statement, session);
+        views = request.views();
         layout = FeedRows.forStatement(statement);
         rows = new Batch(layout.columns().size());
-        events = new EventQueue(new RowFeedFormat(layout, session.getSettings().getTimeZone(), encoder));
-        FeedRequest request = new FeedRequest(
-                session.getUserName(),
-                views,
-                statement.afterTimestamp(),
-                statement.minIntervalMillis(),
-                statement.isCursorResumable());
+        events = new EventQueue(new RowFeedFormat(layout, session.getSettings().getTimeZone(), null));
         events.openFeed(feeds, request, session.getWaiter());
     }
 
-    /** Sends rows until the statement is canceled, the feed fails or the connection closes. */
-    public void streamMessages(RowEncoder encoder, ClientChannel client) {
-        while (true) {
-            if (events.isEmpty()) {
-                client.flush();
-            }
-            FeedEvent event = takeEvent();
-            for (FeedEvent.Part part : event.parts()) {
-                client.getOutput().getBytes().writeRaw(part.bytes());
-                client.flushIfFull();
-            }
-            if (event.isComplete()) {
-                layout.appendClosingRows(event, views, pool, rows);
-                encoder.writeRows(rows, pool, client.getOutput());
-                client.flushIfFull();
-            }
-        }
+    static FeedRequest createRequest(Statement.Subscribe statement, SqlSession session) {
+        return new FeedRequest(
+                session.getUserName(),
+                statement.views().stream()
+                        .map(item -> new FeedView(
+                                item.view().id(),
+                                item.view().name(),
+                                item.view().columns(),
+                                item.filter()))
+                        .toList(),
+                statement.afterTimestamp(),
+                statement.minIntervalMillis(),
+                statement.isCursorResumable(),
+                statement.afterFingerprint());
     }
 
     @Override
     public Batch fetchBatch() {
-        if (codec == null) {
-            codec = new ColumnCodec();
-        }
+
         do {
             FeedEvent event = takeEvent();
             for (FeedEvent.Part part : event.parts()) {
@@ -88,7 +69,7 @@ public final class Subscription implements RowCursor {
             }
             isAtTimestampEnd = event.isComplete();
             if (isAtTimestampEnd) {
-                layout.appendClosingRows(event, views, pool, rows);
+                layout.appendClosingRows(event, hasFingerprints, views, pool, rows);
             }
         } while (rows.isEmpty());
         return rows;

@@ -84,7 +84,7 @@ final class QueryLoop {
 
     private void runSimpleQuery(String text) {
         objects.statements().removeObject("");
-        ParsedScript script = CatalogQueries.parseScript(text, session);
+        ParsedScript script = session.parseScript(text);
         try (QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation()) {
             reservation.resize(script.sizeBytes());
             runStatements(script.statements());

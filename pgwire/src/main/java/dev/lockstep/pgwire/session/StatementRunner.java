@@ -7,6 +7,7 @@ import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.copy.CopyLoader;
 import dev.lockstep.pgwire.copy.CopyRowEncoder;
 import dev.lockstep.pgwire.feed.FeedRows;
+import dev.lockstep.pgwire.feed.StreamingSubscription;
 import dev.lockstep.pgwire.feed.Subscription;
 import dev.lockstep.pgwire.format.RowEncoder;
 import dev.lockstep.pgwire.wire.ClientChannel;
@@ -112,7 +113,7 @@ final class StatementRunner {
     private ResultCursor openCursor(Statement source) {
         if (source instanceof Statement.Subscribe subscribe) {
             return new ResultCursor(
-                    FeedRows.forStatement(subscribe).columns(), new Subscription(subscribe, feeds, session, null));
+                    FeedRows.forStatement(subscribe).columns(), new Subscription(subscribe, feeds, session));
         }
         StatementResult.Rows rows = session.executeSelect((Statement.Select) source);
         return new ResultCursor(rows.columns(), rows.cursor());
@@ -170,10 +171,8 @@ final class StatementRunner {
     /** {@code startHandler} runs once the feed is accepted. */
     private <E extends RowEncoder> void streamSubscription(
             Statement.Subscribe subscribe, Consumer<E> startHandler, E encoder) {
-        try (Subscription subscription = new Subscription(subscribe, feeds, session, encoder)) {
-            startHandler.accept(encoder);
-            subscription.streamMessages(encoder, client);
-        }
+        new StreamingSubscription(subscribe, session, client, encoder, () -> startHandler.accept(encoder))
+                .streamRows(feeds);
     }
 
     private void beginCopyOut(CopyRowEncoder encoder) {

@@ -68,6 +68,10 @@ public final class ClientChannel {
         return message;
     }
 
+    public Channel getChannel() {
+        return channel;
+    }
+
     public MessageBuffer getOutput() {
         return output;
     }

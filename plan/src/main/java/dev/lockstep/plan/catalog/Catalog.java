@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable version of a cluster's tables, views, users, sources and sinks, with the dataflow that maintains the
- * views. Relations are listed by ascending id, so each view comes after the relations that it reads. Versions share
+ * views. Relations are listed by ascending id, except that {@link #getViews} is in dependency order. Versions share
  * their unchanged parts, so deriving one costs time and memory in proportion to the change.
  */
 public final class Catalog {
@@ -27,6 +27,9 @@ public final class Catalog {
     public static final CatalogTable MISSED_UPDATES = CatalogTable.of(TableDefinition.MISSED_UPDATES);
 
     static final String SYSTEM_PREFIX = "lockstep.";
+
+    /** Starts the name of a table that CREATE TABLE AS is filling, which no lookup by name finds. Its id and creation time follow. */
+    public static final String STAGING_PREFIX = SYSTEM_PREFIX + "staging_";
 
     private final long version;
     private final int nextId;
@@ -45,7 +48,11 @@ public final class Catalog {
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
 
-    record RelationEntry(CatalogRelation relation, long creationVersion) {}
+    record RelationEntry(CatalogRelation relation, long creationVersion, long renameVersion) {
+        RelationEntry(CatalogRelation relation, long creationVersion) {
+            this(relation, creationVersion, 0);
+        }
+    }
 
     record UserEntry(CatalogUser user, long creationVersion) {}
 
@@ -76,6 +83,12 @@ public final class Catalog {
     public long getCreationVersion(int relationId) {
         RelationEntry entry = relations.get(relationId);
         return entry == null ? 0 : entry.creationVersion();
+    }
+
+    /** Returns the version that last renamed a view or one of its columns, or that named a staging table; otherwise 0. */
+    public long getRenameVersion(int relationId) {
+        RelationEntry entry = relations.get(relationId);
+        return entry == null ? 0 : entry.renameVersion();
     }
 
     public PhysicalPlan getPhysicalPlan() {
@@ -114,6 +127,16 @@ public final class Catalog {
                 .toList();
     }
 
+    /** Returns the ids of the materialized views of {@code base} whose query, or that of an input, this catalog replaces. */
+    public List<Integer> listReplacedViewIds(Catalog base) {
+        return listChangedViews(base).stream()
+                .filter(view -> view.materialized()
+                        && base.findRelation(view.id()) instanceof CatalogView old
+                        && old.revision() != view.revision())
+                .map(CatalogView::id)
+                .toList();
+    }
+
     /** Returns the ids of the tables that were created, changed or dropped since {@code base}. */
     public List<Integer> listChangedTableIds(Catalog base) {
         return tables.listChangesSince(base.tables).stream()
@@ -129,8 +152,12 @@ public final class Catalog {
                 || !connectors.listChangesSince(base.connectors).isEmpty();
     }
 
+    /** Returns the tables and views, without the staging tables. */
     public List<CatalogRelation> getRelations() {
-        return relations.listValues().stream().map(RelationEntry::relation).toList();
+        return relations.listValues().stream()
+                .map(RelationEntry::relation)
+                .filter(relation -> !relation.name().startsWith(STAGING_PREFIX))
+                .toList();
     }
 
     public List<CatalogTable> getTables() {
@@ -141,9 +168,12 @@ public final class Catalog {
         return tables.getSize();
     }
 
-    /** Returns the plain and the materialized views. */
+    /** Returns the plain and the materialized views, each after the views that it reads. */
     public List<CatalogView> getViews() {
-        return ImmutableList.copyOf(Iterables.filter(getRelations(), CatalogView.class));
+        return ImmutableList.copyOf(Iterables.filter(
+                Dependencies.listWithInputs(
+                        this, Lists.transform(getRelations(), CatalogRelation::id), CatalogView::dependencyIds),
+                CatalogView.class));
     }
 
     public List<CatalogView> getMaterializedViews() {
@@ -173,7 +203,13 @@ public final class Catalog {
     /** Returns whether changes that were valid for {@code table} are valid in this catalog. */
     public boolean hasTable(TableDefinition table) {
         return findRelation(table.id()) instanceof CatalogTable current
-                && (current.definition() == table || current.definition().equals(table));
+                && (current.definition() == table
+                        || current.definition().equals(table)
+                        || (current.acceptsChangesOf(table)
+                                && relationsByName
+                                                .getOrDefault(table.name(), current)
+                                                .id()
+                                        == table.id()));
     }
 
     public @Nullable CatalogUser findUser(String name) {
@@ -286,9 +322,13 @@ public final class Catalog {
         Builder builder = copyToBuilder().setVersion(newVersion);
         if (newVersion < version) {
             relations.listValues().stream()
-                    .filter(entry -> entry.creationVersion() > newVersion)
-                    .forEach(entry ->
-                            builder.resetCreationVersion(entry.relation().id()));
+                    .filter(entry -> Math.max(entry.creationVersion(), entry.renameVersion()) > newVersion)
+                    .forEach(entry -> builder.setRelation(
+                            entry.relation().id(),
+                            new RelationEntry(
+                                    entry.relation(),
+                                    Math.min(entry.creationVersion(), newVersion),
+                                    Math.min(entry.renameVersion(), newVersion))));
             users.listValues().stream()
                     .filter(entry -> entry.creationVersion() > newVersion)
                     .forEach(entry -> builder.setUser(new UserEntry(entry.user(), newVersion)));
@@ -344,7 +384,19 @@ public final class Catalog {
             RelationEntry previous = relations.get(relation.id());
             return setRelation(
                     relation.id(),
-                    new RelationEntry(relation, previous == null ? version : previous.creationVersion()));
+                    previous == null
+                            ? new RelationEntry(relation, version)
+                            : new RelationEntry(relation, previous.creationVersion(), previous.renameVersion()));
+        }
+
+        /** Replaces a relation by itself under other names, and sets its {@linkplain #getRenameVersion rename version}. */
+        public Builder putRenamedRelation(CatalogRelation relation) {
+            return setRelation(
+                    relation.id(),
+                    new RelationEntry(
+                            relation,
+                            requireNonNull(relations.get(relation.id())).creationVersion(),
+                            version));
         }
 
         /** Makes an existing relation count as created by this version. */
@@ -402,7 +454,7 @@ public final class Catalog {
             relations = relations.withValue(id, entry);
             tables = tables.withValue(
                     id, entry != null && entry.relation() instanceof CatalogTable table ? table : null);
-            if (entry != null) {
+            if (entry != null && !entry.relation().name().startsWith(STAGING_PREFIX)) {
                 relationsByName = relationsByName.withValue(entry.relation().name(), entry.relation());
             }
             return setNextId(Math.max(nextId, id + 1));

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class CatalogCodec {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 5;
+    private static final int FIRST_FORMAT_VERSION = 3;
     private static final byte[] REMOVED = new byte[0];
     private static final String HEADER = "header/";
     private static final String TABLE = CatalogDifference.TABLE_PREFIX;
@@ -165,7 +166,7 @@ public final class CatalogCodec {
             case CatalogTable table -> table.writeTo(writer);
             case CatalogView view -> view.writeTo(writer);
         }
-        writer.writeVarint(entry.creationVersion());
+        writer.writeVarint(entry.creationVersion()).writeVarint(entry.renameVersion());
     }
 
     private static void applyRelations(
@@ -176,8 +177,10 @@ public final class CatalogCodec {
                 Integer.parseInt(id),
                 decodeValue(
                                 value,
-                                (reader, version) ->
-                                        new Catalog.RelationEntry(decoder.apply(reader, version), reader.readVarint()))
+                                (reader, version) -> new Catalog.RelationEntry(
+                                        decoder.apply(reader, version),
+                                        reader.readVarint(),
+                                        version >= 5 ? reader.readVarint() : 0))
                         .orElse(null)));
     }
 
@@ -232,6 +235,6 @@ public final class CatalogCodec {
     }
 
     private static int readFormatVersion(ByteReader reader) {
-        return reader.readVersion("catalog entry", FORMAT_VERSION, FORMAT_VERSION);
+        return reader.readVersion("catalog entry", FIRST_FORMAT_VERSION, FORMAT_VERSION);
     }
 }

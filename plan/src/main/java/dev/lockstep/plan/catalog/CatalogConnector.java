@@ -5,6 +5,7 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +35,9 @@ public record CatalogConnector(
 
     /** A random value that distinguishes the connector in the external system. */
     public static final String INSTANCE_ID = "instance_id";
+
+    /** Starts the internal options with which a sink's tables keep their names after a view is renamed. */
+    public static final String TARGET_NAME_PREFIX = "target_name.";
 
     /** What an ALTER asks of a connector. Each ALTER gets the next revision number, and is also a {@code RETRY}. */
     public enum Request {
@@ -83,6 +87,39 @@ public record CatalogConnector(
     /** Returns the revision of the last ALTER that made request, or 0. */
     public long getRevision(Request request) {
         return Long.parseLong(options.getOrDefault(request.getOptionName(), "0"));
+    }
+
+    /** Returns this connector with the next revision, which makes {@code request} and restarts it. */
+    public CatalogConnector withRequest(Request request) {
+        Map<String, String> newOptions = new HashMap<>(options);
+        String revision = Long.toString(getRevision(Request.RETRY) + 1);
+        newOptions.put(Request.RETRY.getOptionName(), revision);
+        newOptions.put(request.getOptionName(), revision);
+        return withOptions(newOptions);
+    }
+
+    /** Returns this sink with the current names of {@code view} and its columns fixed as those of its target, unless they are already. */
+    public CatalogConnector withTargetNames(CatalogView view) {
+        Map<String, String> newOptions = new HashMap<>(options);
+        newOptions.putIfAbsent(TARGET_NAME_PREFIX + view.id(), view.name());
+        for (int index = 0; index < view.columns().size(); index++) {
+            newOptions.putIfAbsent(
+                    TARGET_NAME_PREFIX + view.id() + "." + index,
+                    view.columns().get(index).name());
+        }
+        return withOptions(newOptions);
+    }
+
+    /** Returns {@code view} with the names that it and its columns have in this sink's target. */
+    public CatalogView applyTargetNames(CatalogView view) {
+        CatalogView target = view.withName(options.getOrDefault(TARGET_NAME_PREFIX + view.id(), view.name()));
+        for (int index = 0; index < view.columns().size(); index++) {
+            String columnName = options.get(TARGET_NAME_PREFIX + view.id() + "." + index);
+            if (columnName != null) {
+                target = target.withColumn(index, view.columns().get(index).withName(columnName));
+            }
+        }
+        return target;
     }
 
     public CatalogConnector withOptions(Map<String, String> newOptions) {

@@ -12,6 +12,11 @@ public sealed interface CatalogRelation permits CatalogTable, CatalogView {
 
     List<Column> columns();
 
+    CatalogRelation withName(String newName);
+
+    /** Returns this relation with a column renamed or dropped. */
+    CatalogRelation withColumn(int index, Column column);
+
     default List<DataType> getColumnTypes() {
         return columns().stream().map(Column::type).toList();
     }

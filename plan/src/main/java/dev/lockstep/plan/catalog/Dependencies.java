@@ -1,8 +1,12 @@
 package dev.lockstep.plan.catalog;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Follows the dependencies of views. */
 public final class Dependencies {
@@ -17,5 +21,15 @@ public final class Dependencies {
             }
         }
         return ids;
+    }
+
+    /** Returns the relations of {@code relationIds} and those that they read, each after its inputs and otherwise in the given order. */
+    public static List<CatalogRelation> listWithInputs(
+            Catalog catalog, Collection<Integer> relationIds, Function<CatalogView, Collection<Integer>> inputLister) {
+        Traverser<Integer> traverser = Traverser.forGraph(
+                id -> catalog.getRelation(id) instanceof CatalogView view ? inputLister.apply(view) : List.of());
+        return Streams.stream(traverser.depthFirstPostOrder(relationIds))
+                .map(catalog::getRelation)
+                .toList();
     }
 }

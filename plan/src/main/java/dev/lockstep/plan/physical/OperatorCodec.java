@@ -29,7 +29,9 @@ final class OperatorCodec {
         WINDOW,
         TEMPORAL_FILTER,
         SINK,
-        INDEX
+        INDEX,
+        COMPARING_JOIN,
+        BYPASS
     }
 
     private enum TermTag {
@@ -59,13 +61,19 @@ final class OperatorCodec {
                         .writeBoolean(combine.hashed());
             case Operator.Exchange exchange -> writer.writeEnum(Tag.EXCHANGE).writeIntList(exchange.columns());
             case Operator.Index index -> writer.writeEnum(Tag.INDEX).writeIntList(index.keyColumns());
+            case Operator.Bypass bypass ->
+                writer.writeEnum(Tag.BYPASS)
+                        .writeString(bypass.joinFingerprint())
+                        .writeVarint(bypass.maxRowCount());
             case Operator.Union _ -> writer.writeEnum(Tag.UNION);
             case Operator.Aggregate _ -> writer.writeEnum(Tag.AGGREGATE);
             case Operator.OrderedAggregate aggregate ->
                 writer.writeEnum(Tag.ORDERED_AGGREGATE)
                         .writeVarint(aggregate.keyCount())
                         .writeList(aggregate.calls(), AggregateCall::writeTo);
-            case Operator.Join join -> writeJoin(join, writer.writeEnum(Tag.JOIN));
+            case Operator.Join join when join.comparisons().isEmpty() -> writeJoin(join, writer.writeEnum(Tag.JOIN));
+            case Operator.Join join ->
+                writeExpressions(join.comparisons(), writeJoin(join, writer.writeEnum(Tag.COMPARING_JOIN)));
             case Operator.TopK topK ->
                 writer.writeEnum(Tag.TOP_K)
                         .writeIntList(topK.partitionColumns())
@@ -97,11 +105,13 @@ final class OperatorCodec {
                         readExpressions(reader), reader.readList(OperatorCodec::readMeasure), reader.readBoolean());
             case EXCHANGE -> new Operator.Exchange(reader.readIntList());
             case INDEX -> new Operator.Index(reader.readIntList());
+            case BYPASS -> new Operator.Bypass(reader.readString(), reader.readVarintAsInt());
             case UNION -> new Operator.Union();
             case AGGREGATE -> new Operator.Aggregate();
             case ORDERED_AGGREGATE ->
                 new Operator.OrderedAggregate(reader.readVarintAsInt(), reader.readList(AggregateCall::readFrom));
-            case JOIN -> readJoin(reader);
+            case JOIN -> readJoin(reader, false);
+            case COMPARING_JOIN -> readJoin(reader, true);
             case TOP_K ->
                 new Operator.TopK(
                         reader.readIntList(),
@@ -127,14 +137,15 @@ final class OperatorCodec {
                 .writeEnum(join.rightAccess());
     }
 
-    private static Operator readJoin(ByteReader reader) {
+    private static Operator readJoin(ByteReader reader, boolean hasComparisons) {
         return new Operator.Join(
                 reader.readEnum(JoinKind.class),
                 reader.readIntList(),
                 reader.readIntList(),
                 ExpressionCodec.read(reader),
                 reader.readIntList(),
-                reader.readEnum(Operator.RightAccess.class));
+                reader.readEnum(Operator.RightAccess.class),
+                hasComparisons ? readExpressions(reader) : List.of());
     }
 
     private static ByteWriter writeSink(Operator.Sink sink, ByteWriter writer) {

@@ -20,6 +20,9 @@ public final class PhysicalPlanBuilder {
     private final List<PhysicalNode> nodes = new ArrayList<>();
     private final Map<String, PhysicalNode> nodesByFingerprint = new HashMap<>();
 
+    /** The scans of columns that ALTER TABLE has added. Those are stored outside the table's rows, so no join can probe them. */
+    private final BitSet addedColumnScanIds = new BitSet();
+
     /** Adds a scan of {@code columns} of a base table. */
     public PhysicalNode addScan(TableDefinition table, List<Integer> columns) {
         List<DataType> types =
@@ -27,10 +30,13 @@ public final class PhysicalPlanBuilder {
         Distribution distribution = table.hasPrimaryKey()
                 ? Distribution.hashedOn(table.primaryKey()).project(columns)
                 : Distribution.ARBITRARY;
-        return addNode(
+        PhysicalNode scan = addNode(
                 new Operator.Scan(table.id(), List.copyOf(columns)),
                 List.of(),
                 new OutputProperties(types, List.of(), distribution));
+        addedColumnScanIds.set(
+                scan.id(), columns.stream().anyMatch(column -> column >= table.getOriginalColumnCount()));
+        return scan;
     }
 
     /** Adds an {@link Operator.Input} or an {@link Operator.Constant}. */
@@ -45,12 +51,43 @@ public final class PhysicalPlanBuilder {
 
     /** Adds an operator over nodes that this builder returned, and the index of a join that needs one. */
     public PhysicalNode add(Operator operator, List<PhysicalNode> inputs) {
+        if (operator instanceof Operator.Join join && probesAddedColumn(join, inputs)) {
+            return add(
+                    new Operator.Join(
+                            join.kind(),
+                            join.leftKeys(),
+                            join.rightKeys(),
+                            join.residual(),
+                            join.outputColumns(),
+                            Operator.RightAccess.UNIQUE,
+                            join.comparisons()),
+                    inputs);
+        }
         if (operator instanceof Operator.Join join
                 && join.rightAccess().usesIndex()
                 && !(inputs.getLast().operator() instanceof Operator.Index)) {
             return add(join, inputs.getFirst(), add(new Operator.Index(join.rightKeys()), inputs.getLast()));
         }
         return addNode(operator, inputs, OutputProperties.derive(operator, inputs));
+    }
+
+    /**
+     * Adds a join like {@code join} with an {@link Operator.Bypass} before its exchange. Returns {@code join} itself if it cannot have
+     * one.
+     */
+    public PhysicalNode addBypass(PhysicalNode join, int maxRowCount) {
+        List<PhysicalNode> inputs = getInputs(join);
+        if (!(join.operator() instanceof Operator.Join operator)
+                || operator.rightAccess() != Operator.RightAccess.TABLE
+                || !operator.comparisons().isEmpty()
+                || !(inputs.getFirst().operator() instanceof Operator.Exchange exchange)) {
+            return join;
+        }
+        PhysicalNode bypass = add(new Operator.Bypass(join.fingerprint(), maxRowCount), getInputs(inputs.getFirst()));
+        return addNode(
+                operator,
+                List.of(add(exchange, bypass), inputs.getLast()),
+                new OutputProperties(join.valueTypes(), join.measureTypes(), Distribution.ARBITRARY));
     }
 
     /** Returns the inputs of a node that this builder returned. */
@@ -74,6 +111,17 @@ public final class PhysicalPlanBuilder {
             liveNodes.add(node.mapIds(id -> newIds[id]));
         }
         return new PhysicalPlan(List.copyOf(liveNodes));
+    }
+
+    private boolean probesAddedColumn(Operator.Join join, List<PhysicalNode> inputs) {
+        PhysicalNode left = inputs.getFirst();
+        return switch (join.rightAccess()) {
+            case TABLE -> addedColumnScanIds.get(inputs.getLast().id());
+            case EXTENSION ->
+                addedColumnScanIds.get(
+                        left.inputs().isEmpty() ? left.id() : left.inputs().getFirst());
+            default -> false;
+        };
     }
 
     private PhysicalNode addNode(Operator operator, List<PhysicalNode> inputs, OutputProperties output) {

@@ -10,18 +10,35 @@ import org.jspecify.annotations.Nullable;
  * @param afterTimestamp the exclusive cursor, or null to start with a snapshot
  * @param minIntervalMillis the least distance between the timestamps of consecutive events; 0 for every timestamp
  * @param isCursorResumable whether the client vouches that the cursor's event was {@link FeedEvent#isResumable}
+ * @param afterFingerprint the fingerprint of the cursor's event, which this history must reproduce; 0 if unknown
  */
 public record FeedRequest(
         String userName,
         List<FeedView> views,
         @Nullable Long afterTimestamp,
         long minIntervalMillis,
-        boolean isCursorResumable) {
+        boolean isCursorResumable,
+        long afterFingerprint) {
+    public FeedRequest(
+            String userName,
+            List<FeedView> views,
+            @Nullable Long afterTimestamp,
+            long minIntervalMillis,
+            boolean isCursorResumable) {
+        this(userName, views, afterTimestamp, minIntervalMillis, isCursorResumable, 0);
+    }
+
     public FeedRequest(String userName, List<FeedView> views, @Nullable Long afterTimestamp, long minIntervalMillis) {
         this(userName, views, afterTimestamp, minIntervalMillis, false);
     }
 
+    /** Returns whether an event may cover several timestamps. */
+    public boolean isMerged() {
+        return minIntervalMillis > 0;
+    }
+
     public FeedRequest withViews(List<FeedView> newViews) {
-        return new FeedRequest(userName, newViews, afterTimestamp, minIntervalMillis, isCursorResumable);
+        return new FeedRequest(
+                userName, newViews, afterTimestamp, minIntervalMillis, isCursorResumable, afterFingerprint);
     }
 }

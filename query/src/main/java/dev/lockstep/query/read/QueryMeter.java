@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the reservations of one query equal to the sum of its parts' sizes, from its start until its result is closed. */
 public final class QueryMeter implements AutoCloseable {
     private final Waiter waiter;
+    private final Runnable progressCheck;
     private final QueryMemory.Reservation heap;
     private final QueryMemory.Reservation nativeMemory;
     private final List<LongSupplier> heapGauges = new ArrayList<>();
@@ -21,6 +22,12 @@ public final class QueryMeter implements AutoCloseable {
     private @Nullable String errorCell;
 
     public QueryMeter(Waiter waiter) {
+        this(waiter, () -> {});
+    }
+
+    /** @param progressCheck runs during computations, and may abort them */
+    QueryMeter(Waiter waiter, Runnable progressCheck) {
+        this.progressCheck = progressCheck;
         this.waiter = waiter;
         this.heap = waiter.openHeapReservation();
         this.nativeMemory = waiter.openNativeReservation();
@@ -52,6 +59,7 @@ public final class QueryMeter implements AutoCloseable {
                         return result;
                     },
                     sizeBytes -> {
+                        progressCheck.run();
                         retainedBytes = sizeBytes;
                         updateReservations();
                     });

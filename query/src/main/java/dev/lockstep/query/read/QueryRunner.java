@@ -1,6 +1,9 @@
 package dev.lockstep.query.read;
 
+import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.QueryExecutor;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -17,23 +20,30 @@ import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.statement.Statement.Select;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one ad hoc query: workers scan and filter at the snapshot, and this process evaluates the rest. */
 public final class QueryRunner {
+    /** A query that has computed for less than this completes at its snapshot, even if one of its relations is dropped. */
+    private static final long DROP_GRACE_NANOS = 1_000_000_000;
+
     private final Backend backend;
     private final Waiter waiter;
     private final Snapshot snapshot;
     private final QueryMeter meter;
+    private final long startComputedNanos;
+    private final List<Integer> scannedIds = new ArrayList<>();
     private final ValuePool pool = new ValuePool();
 
     public QueryRunner(Backend backend, Waiter waiter, Snapshot snapshot) {
         this.backend = backend;
         this.waiter = waiter;
         this.snapshot = snapshot;
-        this.meter = new QueryMeter(waiter);
+        this.meter = new QueryMeter(waiter, this::checkNotDropped);
+        this.startComputedNanos = waiter.getComputedNanos();
     }
 
     /** Returns false for a query such as {@code SELECT 1}, whose answer is the same at every timestamp. */
@@ -107,9 +117,24 @@ public final class QueryRunner {
     }
 
     private RowSource openScan(int relationId, Expression filter, List<Integer> columns) {
+        scannedIds.add(relationId);
         ReadRequest request =
                 new ReadRequest(relationId, snapshot.timestamp(), bindNow(filter), columns, ReadRequest.START);
         return new ScanSource(sent -> backend.openScan(snapshot, sent), request, waiter, meter, pool);
+    }
+
+    private void checkNotDropped() {
+        if (waiter.getComputedNanos() - startComputedNanos < DROP_GRACE_NANOS) {
+            return;
+        }
+        for (int id : scannedIds) {
+            if (backend.getCachedCatalog().findRelation(id) == null) {
+                throw new AbortedException(LockstepException.format(
+                        ErrorCode.UNDEFINED_TABLE,
+                        "relation \"%s\" was dropped while the query was running",
+                        snapshot.catalog().getRelation(id).name()));
+            }
+        }
     }
 
     private Expression bindNow(Expression expression) {

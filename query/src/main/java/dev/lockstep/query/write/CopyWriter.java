@@ -19,7 +19,7 @@ public final class CopyWriter {
     /** {@code nowTimestamp} is the value of {@code now()} in column defaults. */
     public CopyWriter(CopyFrom statement, PendingWrites writes, long nowTimestamp) {
         this.writes = writes;
-        writes.beginStatement(statement.table().definition(), "COPY");
+        writes.beginStatement(statement.table(), "COPY");
         draft = writes.openDraft();
         inputColumns =
                 statement.columnIndexes().stream().mapToInt(Integer::intValue).toArray();

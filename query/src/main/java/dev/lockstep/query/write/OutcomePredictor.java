@@ -15,6 +15,8 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.write.TableOverlay;
 import dev.lockstep.dataflow.write.TransactionEvaluation;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class OutcomePredictor implements AutoCloseable {
 
     private final Backend backend;
     private final Waiter waiter;
+    private final IntFunction<CatalogTable> tableById;
     private final QueryMemory.Reservation reservation;
     private final List<Chunk> chunks = new ArrayList<>();
     private final Map<Integer, TableState> tables = new LinkedHashMap<>();
@@ -51,7 +55,7 @@ final class OutcomePredictor implements AutoCloseable {
     private record Chunk(ChangeSegment segment, long fromChange, long toChange) {}
 
     private static final class TableState {
-        final TableDefinition definition;
+        TableDefinition definition;
 
         @Nullable
         TableOverlay overlay;
@@ -76,7 +80,9 @@ final class OutcomePredictor implements AutoCloseable {
         }
     }
 
-    OutcomePredictor(Backend backend, Waiter waiter) {
+    /** @param tableById returns the version of a written table that has the most columns */
+    OutcomePredictor(Backend backend, Waiter waiter, IntFunction<CatalogTable> tableById) {
+        this.tableById = tableById;
         this.backend = backend;
         this.waiter = waiter;
         reservation = waiter.openHeapReservation();
@@ -151,10 +157,14 @@ final class OutcomePredictor implements AutoCloseable {
 
     private boolean tryEvaluateChanges(
             TableState state, Supplier<Snapshot> snapshots, List<StatementChanges> openStatements, ValuePool openPool) {
-        TableDefinition table = state.definition;
+        CatalogTable table = tableById.apply(state.definition.id());
+        if (state.definition.columns().size() < table.columns().size()) {
+            state.definition = table.definition();
+            state.dropOverlay();
+        }
         if (state.overlay == null && !state.isDiscarded) {
             state.overlay = new TableOverlay(
-                    table,
+                    state.definition,
                     new SnapshotRows(backend, waiter, table, state.readsRows, snapshots, workLimit),
                     state.readsRows);
         }
@@ -164,6 +174,7 @@ final class OutcomePredictor implements AutoCloseable {
                 ChangeList changes = new ChangeList();
                 ValuePool pool = new ValuePool();
                 chunk.segment.appendTo(changes, new ColumnCodec(), pool);
+                widenInserts(table, changes, pool);
                 StatementHeader header = requireNonNull(chunk.segment.findHeader());
                 evaluateChunk(
                         state,
@@ -191,6 +202,18 @@ final class OutcomePredictor implements AutoCloseable {
     @Override
     public void close() {
         reservation.close();
+    }
+
+    /** Gives the inserts that precede an ADD COLUMN the column's initial value. */
+    private static void widenInserts(CatalogTable table, ChangeList changes, ValuePool pool) {
+        for (ChangeList.Group group : changes.getGroups()) {
+            if (group.shape().getTableId() == table.id()) {
+                changes.widenInserts(
+                        group,
+                        table.columns().size(),
+                        column -> Evaluator.evaluateConstant(table.getInitialValue(column), pool));
+            }
+        }
     }
 
     private void evaluateChunk(TableState state, List<StatementChanges> statements, long fromChange, ValuePool pool) {

@@ -11,12 +11,11 @@ import dev.lockstep.change.CommitConditions;
 import dev.lockstep.change.RowCountOffsets;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.change.StatementHeader;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
@@ -24,7 +23,6 @@ import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * the transaction only if they arrive at the same outcome.
  */
 public final class PendingWrites {
-    private static final long MAX_HELD_BYTES = 256L << 20;
+
     private static final long RESERVATION_STEP_BYTES = 8 << 10;
     private static final int MAX_CACHED_DRAFT_COUNT = 64;
 
@@ -50,8 +48,9 @@ public final class PendingWrites {
     private final Consumer<TransactionWriter> authorizer;
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
-    private final Set<Integer> writtenTableIds = new HashSet<>();
-    private final List<ChangeSegment> heldChunks = new ArrayList<>();
+
+    /** The version of each written table that has the most columns. */
+    private final Map<Integer, CatalogTable> writtenTables = new HashMap<>();
 
     /** The number of the builder's changes of each statement, through the last one that has begun. */
     private final List<Integer> changeCounts = new ArrayList<>();
@@ -61,8 +60,7 @@ public final class PendingWrites {
     private long transactionId = ThreadLocalRandom.current().nextLong();
     private int statementCount;
     private final QueryMemory.Reservation reservation;
-    private long heldBytes;
-    private boolean isHoldingChunks;
+    private @Nullable Catalog pendingCatalog;
     private boolean hasChunks;
     private @Nullable TransactionWriter writer;
 
@@ -76,12 +74,12 @@ public final class PendingWrites {
     }
 
     public Set<Integer> getWrittenTableIds() {
-        return writtenTableIds;
+        return writtenTables.keySet();
     }
 
-    /** Keeps chunks in memory until the commit, because they may name tables that the backend does not know yet. */
-    public void holdChunks() {
-        isHoldingChunks = true;
+    /** Sets the catalog with the transaction's own DDL, against which the later chunks are validated. */
+    public void setCatalog(Catalog catalog) {
+        pendingCatalog = catalog;
     }
 
     /** Gives all complete statements their row counts, or throws the error of the first that fails. */
@@ -112,9 +110,9 @@ public final class PendingWrites {
         return commitChunks(lastChunk -> waiter.awaitCommit(getWriter().commit(lastChunk)));
     }
 
-    /** Like {@link #commit}, but {@code committer} saves the changes together with the DDL of {@code pendingCatalog}. */
-    public long commitWithCatalog(Catalog pendingCatalog, ToLongFunction<TransactionWriter.PreparedWrites> committer) {
-        getWriter().setCatalog(pendingCatalog);
+    /** Like {@link #commit}, but {@code committer} saves the changes together with the DDL. */
+    public long commitWithCatalog(ToLongFunction<TransactionWriter.PreparedWrites> committer) {
+
         outcomes.markCheckedForCommit();
         return commitChunks(
                 lastChunk -> committer.applyAsLong(waiter.await(getWriter().prepare(lastChunk))));
@@ -122,9 +120,7 @@ public final class PendingWrites {
 
     private long commitChunks(ToLongFunction<ChangeSegment> lastChunkCommitter) {
         waiter.checkCanceled();
-        for (ChangeSegment chunk : heldChunks) {
-            waiter.await(getWriter().appendChunk(chunk));
-        }
+
         boolean isConditional = hasChunks || outcomes.isConditional();
         CommitConditions conditions = outcomes.beginCommit();
         int changeCount = builder.getChangeCount();
@@ -150,15 +146,14 @@ public final class PendingWrites {
             outcomes.close();
             outcomes = createOutcomes();
         }
-        writtenTableIds.clear();
-        heldChunks.clear();
+        writtenTables.clear();
         changeCounts.clear();
         statement = null;
         transactionId = ThreadLocalRandom.current().nextLong();
         statementCount = 0;
-        heldBytes = 0;
+
         reservation.close();
-        isHoldingChunks = false;
+        pendingCatalog = null;
         hasChunks = false;
         writer = null;
     }
@@ -168,14 +163,22 @@ public final class PendingWrites {
     }
 
     /** Starts a statement, to which all changes up to {@link #endStatement} belong. */
-    void beginStatement(TableDefinition table, String command) {
-        writtenTableIds.add(table.id());
-        statement = new PendingStatement(statementCount++, table, command);
+    void beginStatement(CatalogTable table, String command) {
+        CatalogTable earlier = writtenTables.putIfAbsent(table.id(), table);
+        if (earlier != null && earlier.columns().size() < table.columns().size()) {
+            uploadOpenChanges();
+            writtenTables.put(table.id(), table);
+        }
+        statement = new PendingStatement(statementCount++, table.definition(), command);
         changeCounts.add(0);
     }
 
     PendingStatement endStatement() {
-        outcomes.addStatement(requireNonNull(statement));
+        TableDefinition table = requireNonNull(statement).table;
+        if (table.columns().size() < getWrittenTable(table.id()).columns().size()) {
+            uploadOpenChanges();
+        }
+        outcomes.addStatement(statement);
         updateReservation();
         return statement;
     }
@@ -222,27 +225,26 @@ public final class PendingWrites {
         int changeCount = builder.getChangeCount();
         ChangeSegment chunk = buildChunk(null);
         hasChunks = true;
-        if (isHoldingChunks) {
+        if (pendingCatalog != null && outcomes.isConditional()) {
             outcomes.keepAllChunks();
         }
         outcomes.addChunk(chunk, changeCount);
-        if (!isHoldingChunks) {
-            waiter.await(getWriter().appendChunk(chunk));
-            return;
-        }
-        heldChunks.add(chunk);
-        heldBytes += chunk.getSizeBytes();
-        updateReservation();
-        if (heldBytes > MAX_HELD_BYTES) {
-            throw LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "a transaction with DDL may write at most %d bytes; commit the DDL first",
-                    MAX_HELD_BYTES);
+        waiter.await(getWriter().appendChunk(chunk));
+    }
+
+    /** Ends the chunk early, because a prediction adds the omitted columns only to the inserts of complete chunks. */
+    private void uploadOpenChanges() {
+        if (builder.getOpenChangeCount() > 0) {
+            uploadChunk();
         }
     }
 
+    private CatalogTable getWrittenTable(int tableId) {
+        return requireNonNull(writtenTables.get(tableId));
+    }
+
     private void updateReservation() {
-        reservation.resize((heldBytes + builder.estimateSizeBytes()) & -RESERVATION_STEP_BYTES);
+        reservation.resize(builder.estimateSizeBytes() & -RESERVATION_STEP_BYTES);
     }
 
     private ChangeSegment buildChunk(@Nullable CommitConditions conditions) {
@@ -257,6 +259,7 @@ public final class PendingWrites {
         return new StatementOutcomes(
                 backend,
                 waiter,
+                this::getWrittenTable,
                 builder.getPool(),
                 () -> StatementChanges.splitChanges(
                         builder.getChanges(), statementCount - changeCounts.size(), changeCounts));
@@ -266,6 +269,9 @@ public final class PendingWrites {
         if (writer == null) {
             writer = backend.beginTransaction();
             authorizer.accept(writer);
+        }
+        if (pendingCatalog != null) {
+            writer.setCatalog(pendingCatalog);
         }
         return writer;
     }

@@ -11,6 +11,7 @@ import dev.lockstep.dataflow.write.TransactionEvaluation;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
@@ -23,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +51,16 @@ final class StatementOutcomes implements AutoCloseable {
 
     /** @param openChanges lists the changes that are not in a chunk yet, whose handles are in {@code openPool} */
     StatementOutcomes(
-            Backend backend, Waiter waiter, ValuePool openPool, Supplier<List<StatementChanges>> openChanges) {
+            Backend backend,
+            Waiter waiter,
+            IntFunction<CatalogTable> tableById,
+            ValuePool openPool,
+            Supplier<List<StatementChanges>> openChanges) {
         this.backend = backend;
         this.waiter = waiter;
         this.openPool = openPool;
         this.openChanges = openChanges;
-        predictor = new OutcomePredictor(backend, waiter);
+        predictor = new OutcomePredictor(backend, waiter, tableById);
     }
 
     /** Notes the kind of a statement's first change. */
@@ -88,7 +94,7 @@ final class StatementOutcomes implements AutoCloseable {
     }
 
     boolean dependsOnTablesOf(Catalog catalog) {
-        return conditionalTables.stream().anyMatch(catalog::hasTable);
+        return conditionalTables.stream().anyMatch(table -> catalog.findRelation(table.id()) != null);
     }
 
     /** Notes that {@link #checkOutcomes} directly precedes the commit, so that the workers must not abort it. */

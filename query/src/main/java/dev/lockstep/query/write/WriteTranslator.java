@@ -6,6 +6,7 @@ import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.change.ValueChecker;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
@@ -15,10 +16,13 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.query.RowCursor;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Assignment;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Turns INSERT, UPDATE, DELETE and TRUNCATE into changes.
@@ -29,7 +33,7 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
     public PendingStatement addInsert(Statement.Insert insert) {
         TableDefinition table = insert.table().definition();
         Statement.ConflictAction action = insert.onConflict();
-        writes.beginStatement(table, "INSERT 0");
+        writes.beginStatement(insert.table(), "INSERT 0");
         if (action == null) {
             insert.rows().forEach(this::addRow);
         } else {
@@ -40,10 +44,40 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
         return writes.endStatement();
     }
 
+    /** Adds the rows of a query as they arrive. {@code command} is the command tag without its row count. */
+    public PendingStatement addRows(Statement.InsertQuery insert, RowCursor cursor, String command) {
+        TableDefinition table = insert.table().definition();
+        Statement.ConflictAction action = insert.onConflict();
+        ChangeShape shape = action == null
+                ? ChangeShape.forInsert(table)
+                : ChangeShape.forInsertOnConflict(table, createRule(action.assignments(), action.predicate()));
+        writes.beginStatement(insert.table(), command);
+        convertRows(cursor, table, writes.getPool(), words -> writes.addChange(shape, words));
+        return writes.endStatement();
+    }
+
+    /** Passes on each row of {@code cursor} as checked words of {@code table} in {@code pool}, and returns the row count. */
+    public static long convertRows(RowCursor cursor, TableDefinition table, ValuePool pool, Consumer<long[]> consumer) {
+        long[] words = new long[table.columns().size()];
+        ValueChecker[] checkers = new ValueChecker[words.length];
+        Arrays.setAll(checkers, column -> new ValueChecker(table, column));
+        long rowCount = 0;
+        for (Batch rows; (rows = cursor.fetchBatch()) != null; rowCount += rows.getRowCount()) {
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                for (int column = 0; column < words.length; column++) {
+                    words[column] = pool.importWord(rows.getWord(column, row), cursor.getPool());
+                    checkers[column].checkWord(words[column], false, pool);
+                }
+                consumer.accept(words);
+            }
+        }
+        return rowCount;
+    }
+
     public PendingStatement addUpdate(Statement.Update update) {
         TableDefinition table = update.table().definition();
         Statement.KeySelection selection = update.selection();
-        writes.beginStatement(table, "UPDATE");
+        writes.beginStatement(update.table(), "UPDATE");
         if (selection == null) {
             writes.addChange(ChangeShape.forUpdateWhere(table, createRule(update.assignments(), update.predicate())));
             return writes.endStatement();
@@ -65,7 +99,7 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
         TableDefinition table = delete.table().definition();
         Statement.KeySelection selection = delete.selection();
         Expression predicate = Expressions.bindNow(delete.predicate(), nowTimestamp);
-        writes.beginStatement(table, "DELETE");
+        writes.beginStatement(delete.table(), "DELETE");
         if (selection == null) {
             writes.addChange(ChangeShape.forDeleteWhere(table, predicate));
         } else {
@@ -79,7 +113,7 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
     /** Returns the command tag, which has no row count. */
     public String addTruncate(Statement.Truncate truncate) {
         for (CatalogTable table : truncate.tables()) {
-            writes.beginStatement(table.definition(), "TRUNCATE");
+            writes.beginStatement(table, "TRUNCATE");
             writes.addChange(ChangeShape.forTruncate(table.definition()));
             writes.endStatement();
         }

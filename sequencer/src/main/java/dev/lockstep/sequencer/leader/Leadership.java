@@ -42,6 +42,7 @@ public final class Leadership {
     private final SequencerState state;
     private final RecordFollowers followers;
     private final int term;
+    private final Pacer pacer;
     private final TimestampIssuer issuer;
     private final NodeDirectory directory;
     private final NodeRegistry registry;
@@ -64,14 +65,18 @@ public final class Leadership {
         this.term = replica.getLeaderTerm();
         this.directory = new NodeDirectory(environment.getClock());
         this.registry = new NodeRegistry(replica, state, directory);
-        Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
-        this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
+        this.pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
+        this.issuer = new TimestampIssuer(messenger, configuration, replica, state, followers, pacer);
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);
     }
 
     public int getTerm() {
         return term;
+    }
+
+    public long getWorkerBusyMillis() {
+        return pacer.getWorkerBusyMillis();
     }
 
     public TimestampIssuer getIssuer() {
@@ -100,6 +105,7 @@ public final class Leadership {
                 describeLogEnd(heartbeat.historyVersion()),
                 directory.getIntervalMillis(),
                 state.getBatchMillis(gatewayCount),
+                configuration.timestampInterval().toMillis(),
                 replica.getMembers());
     }
 

@@ -1,18 +1,16 @@
 package dev.lockstep.sequencer.leader;
 
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.transport.Clock;
 import java.time.Duration;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
 /**
  * Decides when the next timestamp is due, from the work that waits and the workers' progress.
  *
- * <p>While the workers keep up, timestamps follow at the configured interval. When a step takes longer, the next
- * timestamp waits until they are ready for it, so input collects into larger timestamps and not into a queue.
- * While the workers stall, input is still saved, up to a bounded backlog; after that it waits, and the clients
+ * <p>While the workers keep up, timestamps follow at the configured interval. When a step takes longer, they follow as
+ * the {@link WorkerPipeline} can take them, so input collects into larger timestamps and not into a queue.
+ * While the workers stall, input is still saved, up to a bounded backlog or the {@link OutageAllowance}; after that it waits, and the clients
  * refuse new submissions.
  *
  * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
@@ -26,23 +24,29 @@ final class Pacer {
     private static final long TIMESTAMP_BYTES_PER_NODE = 256 << 10;
     private static final long MIN_TIMESTAMP_LIMIT_BYTES = 4 << 20;
     private static final long MAX_TIMESTAMP_LIMIT_BYTES = 64 << 20;
-    private static final long IDLE_INTERVAL_MILLIS = 100;
+    private static final long MIN_IDLE_INTERVAL_MILLIS = 100;
+    private static final long MAX_IDLE_INTERVAL_MILLIS = 400;
+    private static final int IDLE_SERVICE_TIME_FACTOR = 5;
+
+    /** A backfill or an expiry runs in the timestamps after the last work, so those keep the shortest interval. */
+    private static final int MIN_IDLE_TIMESTAMP_COUNT = 100;
+
     private static final long STALL_MILLIS = 1_000;
     private static final long STALLED_DELAY_MILLIS = 200;
-    private static final long MIN_CATCH_UP_STEP_MILLIS = 2_000;
+    private static final long MIN_CATCH_UP_STEP_MILLIS = 5_000;
     private static final long MAX_CATCH_UP_STEP_MILLIS = 60_000;
     private static final int CATCH_UP_DIVISOR = 16;
     private static final int SLACK_INTERVAL_FACTOR = 3;
-    private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
+    private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 20;
     private static final long MAX_SLACK_MILLIS = 100;
 
     private final Clock clock;
     private final long intervalMillis;
     private final IntSupplier nodeCount;
-    private final NavigableMap<Long, Long> backlogBytesByTimestamp = new TreeMap<>();
+    private final WorkerPipeline workers;
+    private long lastStartMillis;
     private long lastIssueMillis;
-    private long stepStartMillis;
-    private long stepMillis;
+    private long idleTimestampCount;
     private long replayStepMillis;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
@@ -50,6 +54,8 @@ final class Pacer {
         this.clock = clock;
         this.intervalMillis = interval.toMillis();
         this.lastIssueMillis = clock.getMonotonicMillis() - intervalMillis;
+        this.lastStartMillis = lastIssueMillis;
+        this.workers = new WorkerPipeline(lastIssueMillis);
     }
 
     /**
@@ -84,23 +90,32 @@ final class Pacer {
         replayStepMillis = millis;
     }
 
-    void recordIssue() {
+    /** Notes that a timestamp has become due. The interval counts from here, so collecting its input does not add to it. */
+    void recordStart() {
+        lastStartMillis = clock.getMonotonicMillis();
+    }
+
+    void recordIssue(boolean hasWork) {
+        idleTimestampCount = hasWork ? 0 : idleTimestampCount + 1;
         lastIssueMillis = clock.getMonotonicMillis();
     }
 
     void recordCommit(long timestamp, long inputBytes) {
-        stepStartMillis = backlogBytesByTimestamp.isEmpty() ? lastIssueMillis : stepStartMillis;
-        backlogBytesByTimestamp.put(timestamp, inputBytes);
+        workers.addTimestamp(timestamp, lastStartMillis, inputBytes);
     }
 
-    /** Removes the timestamps whose successors the workers are ready for from the backlog. */
-    void recordProgress(long readyTimestamp) {
-        Map<Long, Long> completed = backlogBytesByTimestamp.headMap(readyTimestamp, true);
-        if (!completed.isEmpty()) {
-            long nowMillis = clock.getMonotonicMillis();
-            stepMillis = (stepMillis + Math.min(nowMillis - stepStartMillis, STALL_MILLIS) / completed.size()) / 2;
-            stepStartMillis = nowMillis;
-            completed.clear();
+    long getWorkerBusyMillis() {
+        return workers.getBusyMillis();
+    }
+
+    void recordOutage() {
+        workers.recordOutage();
+    }
+
+    void recordProgress(Progress progress) {
+        workers.recordReport(progress.startedTimestamp(), progress.timing(), clock.getMonotonicMillis());
+        if (progress.completedTimestamp() == progress.startedTimestamp()) {
+            workers.recordStepEnd(clock.getMonotonicMillis());
         }
     }
 
@@ -110,12 +125,15 @@ final class Pacer {
                 TIMESTAMP_BYTES_PER_NODE * nodeCount.getAsInt(), MIN_TIMESTAMP_LIMIT_BYTES, MAX_TIMESTAMP_LIMIT_BYTES);
     }
 
+    boolean isIdleTimestampDue() {
+        return workers.getBacklogCount() == 0
+                && clock.getMonotonicMillis() >= lastIssueMillis + getIdleIntervalMillis();
+    }
+
     boolean isBacklogFull() {
-        return backlogBytesByTimestamp.size() >= MAX_BACKLOG_COUNT
-                || backlogBytesByTimestamp.values().stream()
-                                .mapToLong(Long::longValue)
-                                .sum()
-                        >= 2 * getMaxTimestampBytes();
+        return (workers.getBacklogCount() >= MAX_BACKLOG_COUNT
+                        || workers.getBacklogBytes() >= 2 * getMaxTimestampBytes())
+                && !workers.isWithinAllowance(clock.getMonotonicMillis());
     }
 
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
@@ -124,15 +142,34 @@ final class Pacer {
                 isSynchronous ? Math.ceilDiv(intervalMillis, SYNCHRONOUS_INTERVAL_DIVISOR) : intervalMillis;
         long minIntervalMillis =
                 Math.max(inputIntervalMillis, isCatchingUp ? 0 : getSlackIntervalMillis(inputIntervalMillis));
-        long dueMillis =
-                lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
-        if (backlogBytesByTimestamp.isEmpty()) {
-            return dueMillis;
+        long dueMillis = Math.max(
+                lastStartMillis + minIntervalMillis,
+                lastIssueMillis + (hasWork || isCatchingUp ? 0 : getIdleIntervalMillis()));
+        if (!hasWork && workers.getBacklogCount() > 0) {
+            return NEVER;
         }
-        return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
+        long startMillis = workers.getStartMillis(intervalMillis);
+        if (startMillis == NEVER && workers.isWithinAllowance(clock.getMonotonicMillis())) {
+            return dueMillis + STALLED_DELAY_MILLIS;
+        }
+        return startMillis == NEVER
+                ? Math.max(dueMillis + STALLED_DELAY_MILLIS, workers.getWaitStartMillis() + STALL_MILLIS)
+                : Math.max(dueMillis, Math.min(startMillis, lastStartMillis + STALL_MILLIS));
+    }
+
+    /** On many machines even an empty step is long, and such steps would otherwise follow each other without a gap. */
+    private long getIdleIntervalMillis() {
+        if (idleTimestampCount < MIN_IDLE_TIMESTAMP_COUNT) {
+            return MIN_IDLE_INTERVAL_MILLIS;
+        }
+        return Math.clamp(
+                IDLE_SERVICE_TIME_FACTOR * workers.getServiceMillis(),
+                MIN_IDLE_INTERVAL_MILLIS,
+                MAX_IDLE_INTERVAL_MILLIS);
     }
 
     private long getSlackIntervalMillis(long inputIntervalMillis) {
+        long stepMillis = workers.getServiceMillis();
         long slackMillis = Math.max(SLACK_INTERVAL_FACTOR * inputIntervalMillis, stepMillis + stepMillis / 2);
         long neededMillis = Math.min(slackMillis, replayStepMillis + replayStepMillis / 2);
         return Math.min(neededMillis, Math.max(intervalMillis, stepMillis) + MAX_SLACK_MILLIS);

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecordFollowers {
     private static final long LEASE_MILLIS = 4 * SequencerProtocol.LEASE_RENEWAL_INTERVAL.toMillis();
 
+    /** Sending a proposal to more followers would take the leader longer than the commit that it overlaps. */
+    private static final int MAX_PROPOSAL_FOLLOWER_COUNT = 12;
+
     private final Messenger messenger;
     private final Map<Address, Long> leaseEndMillis = new LinkedHashMap<>();
     private Progress progress = Progress.INITIAL;
@@ -37,8 +40,14 @@ public final class RecordFollowers {
         return progress.completedTimestamp();
     }
 
-    long getReadyTimestamp() {
-        return progress.readyTimestamp();
+    Progress getProgress() {
+        return progress;
+    }
+
+    void publishProposal(TimestampRecord proposal) {
+        if (!proposal.entries().isEmpty() && leaseEndMillis.size() <= MAX_PROPOSAL_FOLLOWER_COUNT) {
+            messenger.multicast(leaseEndMillis.keySet(), SequencerProtocol.PROPOSAL, proposal);
+        }
     }
 
     void publishRecord(TimestampRecord record) {

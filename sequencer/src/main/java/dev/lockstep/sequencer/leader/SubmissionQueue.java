@@ -11,6 +11,10 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.SubmissionResponse;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Clock;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,19 +29,21 @@ import java.util.stream.Collectors;
 /** The submissions that wait for a timestamp, ordered within each session. Resent ones share the first one's result. */
 final class SubmissionQueue {
     /** A client has given up on a submission after this long. */
-    private static final long EXPIRY_MILLIS = 30_000;
+    private static final long EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private static final int MAX_ENTRIES_PER_TIMESTAMP = 16_384;
 
-    private record Pending(Submission submission, long receivedMillis, CompletableFuture<SubmissionResponse> result) {}
+    private record Pending(Submission submission, long receivedNanos, CompletableFuture<SubmissionResponse> result) {}
 
     private final SequencerState state;
     private final Clock clock;
+    private final StageTimer queueTimer;
     private final Map<Long, NavigableMap<Long, Pending>> sessions = new LinkedHashMap<>();
 
-    SubmissionQueue(SequencerState state, Clock clock) {
+    SubmissionQueue(SequencerState state, Environment environment) {
         this.state = state;
-        this.clock = clock;
+        this.clock = environment.getClock();
+        this.queueTimer = LatencyStage.SEQUENCER_QUEUE.createTimer(environment);
     }
 
     CompletableFuture<SubmissionResponse> addSubmission(Submission submission) {
@@ -53,7 +59,7 @@ final class SubmissionQueue {
         session.headMap(submission.firstPendingNumber()).clear();
         Pending earlier = session.get(submission.number());
         CompletableFuture<SubmissionResponse> result = earlier == null ? new CompletableFuture<>() : earlier.result();
-        session.put(submission.number(), new Pending(submission, clock.getMonotonicMillis(), result));
+        session.put(submission.number(), new Pending(submission, clock.getNanos(), result));
         return result;
     }
 
@@ -62,26 +68,19 @@ final class SubmissionQueue {
         return sessions.values().stream().anyMatch(this::isReady);
     }
 
-    /** Returns whether input waits, and all of it is single transactions without a producer, such as SQL commits. */
-    boolean hasOnlySynchronousInput() {
-        return !sessions.isEmpty()
-                && sessions.values().stream()
-                        .flatMap(session -> session.values().stream())
-                        .flatMap(pending -> pending.submission().entries().stream())
-                        .allMatch(entry -> entry.producer() == null && entry.transactionCount() == 1);
-    }
-
     /** Selects ready submissions from the sessions in turn, until they reach {@code maxBytes} of input. */
     List<Submission> selectSubmissions(long maxBytes) {
-        Deque<Submission> heads = sessions.values().stream()
+        Deque<Pending> heads = sessions.values().stream()
                 .filter(this::isReady)
-                .map(session -> session.firstEntry().getValue().submission())
+                .map(session -> session.firstEntry().getValue())
                 .collect(Collectors.toCollection(ArrayDeque::new));
         List<Submission> selected = new ArrayList<>();
         long sizeBytes = 0;
         int entryCount = 0;
         while (!heads.isEmpty() && sizeBytes < maxBytes && entryCount < MAX_ENTRIES_PER_TIMESTAMP) {
-            Submission submission = heads.removeFirst();
+            Pending head = heads.removeFirst();
+            queueTimer.recordSince(head.receivedNanos());
+            Submission submission = head.submission();
             selected.add(submission);
             sizeBytes += submission.getSizeBytes();
             entryCount += submission.entries().size();
@@ -90,7 +89,7 @@ final class SubmissionQueue {
             sessions.put(submission.sessionId(), session);
             Pending next = session.get(submission.number() + 1);
             if (next != null) {
-                heads.addLast(next.submission());
+                heads.addLast(next);
             }
         }
         return selected;
@@ -98,7 +97,7 @@ final class SubmissionQueue {
 
     /** Answers the submissions that are now applied, and forgets the abandoned ones. */
     void completeSubmissions() {
-        long expiredMillis = clock.getMonotonicMillis() - EXPIRY_MILLIS;
+        long expiredNanos = clock.getNanos() - EXPIRY_NANOS;
         for (NavigableMap<Long, Pending> session : sessions.values()) {
             session.values().removeIf(pending -> {
                 Submission submission = pending.submission();
@@ -107,7 +106,7 @@ final class SubmissionQueue {
                     pending.result().complete(new SubmissionResponse(outcomes));
                 }
                 return submission.number() < state.getSessions().getNextNumber(submission)
-                        || pending.receivedMillis() < expiredMillis;
+                        || pending.receivedNanos() < expiredNanos;
             });
         }
         sessions.values().removeIf(Map::isEmpty);

@@ -12,6 +12,7 @@ import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
+import dev.lockstep.sequencer.StepTiming;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.state.Command;
@@ -59,10 +60,22 @@ public final class SequencerProtocol {
             long historyVersion,
             Map<String, String> attributes) {}
 
-    /** Carries the log view only if the node's is outdated. The next heartbeat is due in {@code intervalMillis}.
-     * Requests may be collected for {@code batchMillis}. */
+    /**
+     * Carries the log view only if the node's is outdated.
+     *
+     * @param intervalMillis when the next heartbeat is due
+     * @param batchMillis for how long strict reads may be collected
+     */
     public record HeartbeatResponse(
-            @Nullable LogView logView, LogEnd logEnd, long intervalMillis, long batchMillis, List<Address> members) {}
+            @Nullable LogView logView,
+            LogEnd logEnd,
+            long intervalMillis,
+            long batchMillis,
+            long timestampIntervalMillis,
+            List<Address> members) {}
+
+    /** Asks a gateway to submit the input that it has collected, and to answer with a {@link BatchEnd}. */
+    public record BatchRequest(long requestId) {}
 
     /** One outcome for each entry of a submission. */
     public record SubmissionResponse(List<EntryOutcome> outcomes) {}
@@ -104,14 +117,14 @@ public final class SequencerProtocol {
         }
     }
 
-    /** The newest timestamp that the sender has completed, and the newest whose successor it is ready for. */
-    public record Progress(long completedTimestamp, long readyTimestamp) {
-        public static final Progress INITIAL = new Progress(0, 0);
+    /** The newest timestamp that the sender has completed, and the newest whose first exchange has ended, with its timing. */
+    public record Progress(long completedTimestamp, long startedTimestamp, StepTiming timing) {
+        public static final Progress INITIAL = new Progress(0, 0, StepTiming.ZERO);
 
         public Progress merge(Progress other) {
+            Progress newer = other.startedTimestamp > startedTimestamp ? other : this;
             return new Progress(
-                    Math.max(completedTimestamp, other.completedTimestamp),
-                    Math.max(readyTimestamp, other.readyTimestamp));
+                    Math.max(completedTimestamp, other.completedTimestamp), newer.startedTimestamp, newer.timing);
         }
     }
 
@@ -154,6 +167,12 @@ public final class SequencerProtocol {
 
     public static final MessageType<Progress> PROGRESS = MessageType.of(221, Lane.LIVE, Progress.class);
     public static final MessageType<TimestampRecord> RECORD = MessageType.of(222, Lane.LIVE, TimestampRecord.class);
+
+    /** A record that is being committed. The committed one may differ, so it serves only to read input early. */
+    public static final MessageType<TimestampRecord> PROPOSAL = MessageType.of(225, Lane.LIVE, TimestampRecord.class);
+
+    public static final MessageType<BatchRequest> BATCH_REQUEST = MessageType.of(223, Lane.LIVE, BatchRequest.class);
+    public static final MessageType<BatchEnd> BATCH_END = MessageType.of(224, Lane.LIVE, BatchEnd.class);
 
     /** The interval at which a follower of the records renews its lease. */
     public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);

@@ -49,6 +49,6 @@ final class MemberSamples {
     }
 
     private int getMajority() {
-        return storage.getMetadata().roster().getSize() / 2 + 1;
+        return storage.getMetadata().membership().getSize() / 2 + 1;
     }
 }

@@ -34,7 +34,8 @@ final class RaftFileFormat {
     record Header(int formatVersion) implements Frame {}
 
     /** Replaces the earlier metadata frames. A member {@code isRebuilding} from an empty disk until it has caught up. */
-    record Metadata(Roster roster, int term, @Nullable Member vote, boolean isRebuilding) implements Frame {}
+    record Metadata(
+            Membership membership, int term, @Nullable Member vote, boolean isRebuilding) implements Frame {}
 
     record Entry(long index, int term, byte[] command) implements Frame {}
 

@@ -68,12 +68,12 @@ final class RaftPeers implements Transport {
         return true;
     }
 
-    /** Passes on a message, unless its sender or its addressee is an earlier process. Its roster is already merged. */
+    /** Passes on a message, unless its sender or its addressee is an earlier process. Its membership is already merged. */
     void receiveEnvelope(RaftNodeImpl node, RaftModels models, Address source, Envelope envelope) {
-        int senderIndex = envelope.roster().getAddresses().indexOf(source);
+        int senderIndex = envelope.membership().getAddresses().indexOf(source);
         if (senderIndex < 0
-                || !isCurrent(envelope.roster(), senderIndex)
-                || !isCurrent(envelope.roster(), local.index())
+                || !isCurrent(envelope.membership(), senderIndex)
+                || !isCurrent(envelope.membership(), local.index())
                 || isBelowFloor(envelope.body())) {
             return;
         }
@@ -142,9 +142,10 @@ final class RaftPeers implements Transport {
         return order > 0 || (order == 0 && sender.index() < local.index());
     }
 
-    private boolean isCurrent(Roster roster, int index) {
-        return roster.getIncarnation(index)
-                .equals(storage.getMetadata().roster().getIncarnation(index));
+    private boolean isCurrent(Membership membership, int index) {
+        return membership
+                .getIncarnation(index)
+                .equals(storage.getMetadata().membership().getIncarnation(index));
     }
 
     private boolean isBelowFloor(Body body) {
@@ -152,10 +153,10 @@ final class RaftPeers implements Transport {
     }
 
     private void sendEnvelope(Member target, int term, Body body) {
-        Roster roster = storage.getMetadata().roster();
+        Membership membership = storage.getMetadata().membership();
         long wallMillis = messenger.getEnvironment().getClock().getWallMillis();
         Envelope envelope = new Envelope(
-                roster, term, storage.getLastPosition().index(), wallMillis, storage.getSyncMillis(), body);
-        messenger.send(roster.getIncarnation(target.index()).address(), RaftProtocol.ENVELOPE, envelope);
+                membership, term, storage.getLastPosition().index(), wallMillis, storage.getSyncMillis(), body);
+        messenger.send(membership.getIncarnation(target.index()).address(), RaftProtocol.ENVELOPE, envelope);
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages between sequencers: MicroRaft's, in an envelope, and the restart gate's probe. */
 final class RaftProtocol {
     /** A Raft message together with what every member tells the others about itself. */
-    record Envelope(Roster roster, int term, long lastLogIndex, long wallMillis, long syncMillis, Body body) {}
+    record Envelope(Membership membership, int term, long lastLogIndex, long wallMillis, long syncMillis, Body body) {}
 
     sealed interface Body {}
 
@@ -40,10 +40,11 @@ final class RaftProtocol {
     record Ballot(boolean isPreVote, boolean isGranted) implements Body {}
 
     /** A member's durable state. */
-    record ProbeResponse(Roster roster, int term, LogPosition position, boolean isRebuilding) {}
+    record ProbeResponse(Membership membership, int term, LogPosition position, boolean isRebuilding) {}
 
     static final MessageType<Envelope> ENVELOPE = MessageType.of(250, Lane.LIVE, Envelope.class);
-    static final RpcType<Roster, ProbeResponse> PROBE = RpcType.of(251, Lane.LIVE, Roster.class, ProbeResponse.class);
+    static final RpcType<Membership, ProbeResponse> PROBE =
+            RpcType.of(251, Lane.LIVE, Membership.class, ProbeResponse.class);
 
     private RaftProtocol() {}
 }

@@ -55,7 +55,7 @@ public final class RaftReplica {
         this.onLeadershipChange = () -> environment.getScheduler().execute(leadershipListener);
         this.machine = new StateMachineAdapter(environment, storage, machine, onLeadershipChange);
 
-        messenger.register(RaftProtocol.PROBE, (_, roster) -> answerProbe(roster));
+        messenger.register(RaftProtocol.PROBE, (_, membership) -> answerProbe(membership));
         messenger.register(RaftProtocol.ENVELOPE, this::receiveEnvelope);
     }
 
@@ -68,7 +68,8 @@ public final class RaftReplica {
         return RaftStorage.open(messenger.getEnvironment(), machine).thenApply(storage -> {
             RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, leadershipListener);
             replica.machine.compactStoredLog();
-            new RestartGate(messenger, configuration, storage, replica::mergeRoster, replica::startNode).probeMembers();
+            new RestartGate(messenger, configuration, storage, replica::mergeMembership, replica::startNode)
+                    .probeMembers();
             return replica;
         });
     }
@@ -91,7 +92,7 @@ public final class RaftReplica {
     }
 
     public List<Address> getMembers() {
-        return storage.getMetadata().roster().getAddresses();
+        return storage.getMetadata().membership().getAddresses();
     }
 
     /** Returns the latest wall-clock time that a majority of the members has reached, or 0 if that is unknown. */
@@ -138,10 +139,10 @@ public final class RaftReplica {
         onLeadershipChange.run();
     }
 
-    private CompletableFuture<ProbeResponse> answerProbe(Roster proberRoster) {
-        mergeRoster(proberRoster);
+    private CompletableFuture<ProbeResponse> answerProbe(Membership proberMembership) {
+        mergeMembership(proberMembership);
         ProbeResponse response = new ProbeResponse(
-                storage.getMetadata().roster(),
+                storage.getMetadata().membership(),
                 storage.getMetadata().term(),
                 storage.getLastPosition(),
                 storage.getMetadata().isRebuilding());
@@ -152,17 +153,17 @@ public final class RaftReplica {
 
     private void receiveEnvelope(Address source, Envelope envelope) {
         Admitted current = admitted;
-        if (current != null && mergeRoster(envelope.roster())) {
+        if (current != null && mergeMembership(envelope.membership())) {
             current.peers.receiveEnvelope(current.node, current.models, source, envelope);
         }
     }
 
-    /** Returns false if {@code received} is the roster of another group. */
-    private boolean mergeRoster(Roster received) {
-        Roster known = storage.getMetadata().roster();
-        Roster merged = known.merge(received);
+    /** Returns false if {@code received} is the membership of another group. */
+    private boolean mergeMembership(Membership received) {
+        Membership known = storage.getMetadata().membership();
+        Membership merged = known.merge(received);
         if (!merged.equals(known)) {
-            storage.saveRoster(merged);
+            storage.saveMembership(merged);
             if (admitted != null) {
                 discardRestartedPeers(admitted, known, merged);
             }
@@ -170,7 +171,7 @@ public final class RaftReplica {
         return known.isCompatible(received);
     }
 
-    private void discardRestartedPeers(Admitted current, Roster known, Roster merged) {
+    private void discardRestartedPeers(Admitted current, Membership known, Membership merged) {
         Member local = current.member;
         checkPosition(local);
         for (int index = 0; index < merged.getSize(); index++) {

@@ -56,7 +56,7 @@ final class RaftStorage {
     private final List<Frame> unwrittenFrames = new ArrayList<>();
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private final Deque<Runnable> idleActions = new ArrayDeque<>();
-    private Metadata metadata = new Metadata(Roster.EMPTY, 0, null, true);
+    private Metadata metadata = new Metadata(Membership.EMPTY, 0, null, true);
     private @Nullable Snapshot snapshot;
     private LogPosition committedPosition = LogPosition.EMPTY;
     private long changeCount;
@@ -119,18 +119,18 @@ final class RaftStorage {
         return syncMillis;
     }
 
-    void saveRoster(Roster roster) {
-        metadata = new Metadata(roster, metadata.term(), metadata.vote(), metadata.isRebuilding());
+    void saveMembership(Membership membership) {
+        metadata = new Metadata(membership, metadata.term(), metadata.vote(), metadata.isRebuilding());
         appendFrame(metadata);
     }
 
     void saveTerm(int term, @Nullable Member vote) {
-        metadata = new Metadata(metadata.roster(), term, vote, metadata.isRebuilding());
+        metadata = new Metadata(metadata.membership(), term, vote, metadata.isRebuilding());
         appendFrame(metadata);
     }
 
     void finishRebuilding() {
-        metadata = new Metadata(metadata.roster(), metadata.term(), metadata.vote(), false);
+        metadata = new Metadata(metadata.membership(), metadata.term(), metadata.vote(), false);
         appendFrame(metadata);
     }
 

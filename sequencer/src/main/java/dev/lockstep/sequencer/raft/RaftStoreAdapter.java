@@ -46,12 +46,12 @@ final class RaftStoreAdapter implements RaftStore {
 
     @Override
     public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {
-        // The roster determines the local member.
+        // The membership determines the local member.
     }
 
     @Override
     public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
-        // The roster determines the members.
+        // The membership determines the members.
     }
 
     @Override

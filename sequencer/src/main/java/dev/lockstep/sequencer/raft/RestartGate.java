@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * members to intersect every quorum that the member was part of:
  *
  * <ol>
- *   <li>Learn the roster. If all configured members have none, this is a new group.
+ *   <li>Learn the membership. If all configured members have none, this is a new group.
  *   <li>Claim the member's position with a higher generation, after which the others discard what its earlier processes
  *       sent. Their answers give the highest term and log position to which it can have contributed.
  * </ol>
@@ -45,7 +45,7 @@ final class RestartGate {
     private final SequencerConfiguration configuration;
     private final RaftStorage storage;
     private final BiConsumer<RestartGate, Member> onAdmission;
-    private final Consumer<Roster> onRoster;
+    private final Consumer<Membership> onMembership;
     private final Cancellable timer;
     private Map<Address, ProbeResponse> responses = new TreeMap<>();
     private @Nullable Member claimedMember;
@@ -57,12 +57,12 @@ final class RestartGate {
             Messenger messenger,
             SequencerConfiguration configuration,
             RaftStorage storage,
-            Consumer<Roster> onRoster,
+            Consumer<Membership> onMembership,
             BiConsumer<RestartGate, Member> onAdmission) {
         this.messenger = messenger;
         this.configuration = configuration;
         this.storage = storage;
-        this.onRoster = onRoster;
+        this.onMembership = onMembership;
         this.onAdmission = onAdmission;
         this.timer = messenger.getEnvironment().getScheduler().scheduleRepeating(PROBE_INTERVAL, this::probeMembers);
     }
@@ -95,7 +95,7 @@ final class RestartGate {
             messenger
                     .getEnvironment()
                     .whenComplete(
-                            messenger.call(peer, RaftProtocol.PROBE, getRoster(), PROBE_TIMEOUT),
+                            messenger.call(peer, RaftProtocol.PROBE, getMembership(), PROBE_TIMEOUT),
                             response -> handleResponse(round, peer, response),
                             _ -> {});
         }
@@ -107,22 +107,22 @@ final class RestartGate {
             return;
         }
         checkState(
-                getRoster().isCompatible(response.roster()),
+                getMembership().isCompatible(response.membership()),
                 "sequencer=%s belongs to the group %s, not to %s",
                 peer,
-                response.roster().getAddresses(),
-                getRoster().getAddresses());
-        onRoster.accept(response.roster());
+                response.membership().getAddresses(),
+                getMembership().getAddresses());
+        onMembership.accept(response.membership());
         round.put(peer, response);
         advanceRound();
     }
 
     private void advanceRound() {
-        if (getRoster().equals(Roster.EMPTY)) {
+        if (getMembership().equals(Membership.EMPTY)) {
             if (!responses.keySet().containsAll(getPeers()) || configuration.replacedMember() != null) {
                 return;
             }
-            storage.saveRoster(Roster.createInitial(configuration.members()));
+            storage.saveMembership(Membership.createInitial(configuration.members()));
         }
         if (!hasEnoughResponses()) {
             return;
@@ -141,11 +141,11 @@ final class RestartGate {
                 peers.stream().map(responses::get).filter(Objects::nonNull).toList();
         return answers.size() == peers.size()
                 || answers.stream().filter(answer -> !answer.isRebuilding()).count()
-                        > getRoster().getSize() / 2;
+                        > getMembership().getSize() / 2;
     }
 
     private void claimPosition() {
-        List<Address> addresses = getRoster().getAddresses();
+        List<Address> addresses = getMembership().getAddresses();
         Address predecessor = getPredecessor();
         checkState(
                 addresses.contains(predecessor),
@@ -153,7 +153,7 @@ final class RestartGate {
                 predecessor,
                 addresses);
         claimedMember = new Member(addresses.indexOf(predecessor));
-        storage.saveRoster(getRoster().claimPosition(claimedMember.index(), messenger.getLocalAddress()));
+        storage.saveMembership(getMembership().claimPosition(claimedMember.index(), messenger.getLocalAddress()));
         responses = new TreeMap<>();
         probeMembers();
     }
@@ -177,24 +177,24 @@ final class RestartGate {
         }
     }
 
-    /** Returns the address under which the roster lists this member's position. */
+    /** Returns the address under which the membership lists this member's position. */
     private Address getPredecessor() {
         Address local = messenger.getLocalAddress();
         Address replaced = configuration.replacedMember();
-        return replaced == null || getRoster().getAddresses().contains(local) ? local : replaced;
+        return replaced == null || getMembership().getAddresses().contains(local) ? local : replaced;
     }
 
     private List<Address> getPeers() {
-        List<Address> members = getRoster().equals(Roster.EMPTY)
+        List<Address> members = getMembership().equals(Membership.EMPTY)
                 ? configuration.members()
-                : getRoster().getAddresses();
+                : getMembership().getAddresses();
         Address predecessor = getPredecessor();
         return members.stream()
                 .filter(member -> !member.equals(predecessor) && !member.equals(messenger.getLocalAddress()))
                 .toList();
     }
 
-    private Roster getRoster() {
-        return storage.getMetadata().roster();
+    private Membership getMembership() {
+        return storage.getMetadata().membership();
     }
 }

@@ -1,10 +1,10 @@
 package dev.lockstep.sequencer.state;
 
 /**
- * For how long clients collect input and strict reads: a third of the recent spacing of the timestamps with input, and
- * no time on an idle cluster. Both kinds of request wait for a timestamp anyway, so sending them more often would only
- * cost messages and fsyncs. The interval adds to the latency, so it grows beyond a few milliseconds only as far as the
- * leader needs to receive at most a thousand submissions a second.
+ * For how long gateways collect strict reads: a third of the recent spacing of the timestamps with input, and no time on
+ * an idle cluster. Such reads mostly wait for a timestamp anyway, so more frequent quorum reads would only cost messages.
+ * The interval adds to the latency, so it grows beyond a few milliseconds only as far as the leader needs to receive at
+ * most a thousand reads a second.
  */
 final class BatchInterval {
     private static final int BATCHES_PER_TIMESTAMP = 3;

@@ -51,4 +51,8 @@ public sealed interface Command {
     /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
     @Tag(22)
     record BeginEpoch(long epochId, long minUptimeMillis) implements Command {}
+
+    /** Installs one snapshot chunk of a backup, unless the log has a timestamp. Only the last has a {@code latestTimestamp}. */
+    @Tag(50)
+    record RestoreChunk(int index, byte[] chunk, long latestTimestamp) implements Command {}
 }

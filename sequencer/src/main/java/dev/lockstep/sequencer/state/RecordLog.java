@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.state;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,6 +45,12 @@ final class RecordLog {
 
     /** {@code oldestBlobMillis} is the creation uptime of the oldest blob that the record references. */
     record StoredRecord(long timestamp, long uptimeMillis, long oldestBlobMillis, ByteBuffer compressed) {}
+
+    /** The uptime from which the record of timestamp needs blobs. */
+    private record BlobBound(long timestamp, long uptimeMillis) {}
+
+    /** The bounds that are below those of all later records, so the first is the minimum. */
+    private final Deque<BlobBound> blobBounds = new ArrayDeque<>();
 
     private final NavigableMap<Long, StoredRecord> records = new TreeMap<>();
     private final LinkedHashMap<Long, Map<String, List<SequencedEntry>>> decodedRecords =
@@ -131,10 +140,7 @@ final class RecordLog {
 
     /** Returns the uptime from which blobs may still be needed: those of the records, and of any checkpoint after them. */
     long getOldestBlobMillis() {
-        return records.values().stream()
-                .mapToLong(stored -> Math.min(stored.oldestBlobMillis(), stored.uptimeMillis()))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return blobBounds.isEmpty() ? Long.MAX_VALUE : blobBounds.getFirst().uptimeMillis();
     }
 
     /** Drops the records at or before {@code replayFloorTimestamp} that were committed before {@code uptimeMillis}. */
@@ -148,6 +154,9 @@ final class RecordLog {
             }
             oldest.remove();
             truncatedTimestamp = stored.timestamp();
+            if (blobBounds.getFirst().timestamp() == truncatedTimestamp) {
+                blobBounds.removeFirst();
+            }
             sizeBytes -= stored.compressed().remaining();
             pagesByLastTimestamp.headMap(truncatedTimestamp, true).clear();
         }
@@ -164,6 +173,12 @@ final class RecordLog {
     private void putRecord(StoredRecord stored) {
         if (records.put(stored.timestamp(), stored) == null) {
             sizeBytes += stored.compressed().remaining();
+            checkState(records.lastKey() == stored.timestamp(), "timestamp=%s is out of order", stored.timestamp());
+            long uptimeMillis = Math.min(stored.oldestBlobMillis(), stored.uptimeMillis());
+            while (!blobBounds.isEmpty() && blobBounds.getLast().uptimeMillis() >= uptimeMillis) {
+                blobBounds.removeLast();
+            }
+            blobBounds.add(new BlobBound(stored.timestamp(), uptimeMillis));
         }
     }
 

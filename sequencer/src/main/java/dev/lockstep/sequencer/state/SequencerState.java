@@ -1,12 +1,14 @@
 package dev.lockstep.sequencer.state;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
@@ -191,6 +193,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
+            case Command.RestoreChunk chunk -> restoreChunk(chunk);
         };
     }
 
@@ -244,6 +247,53 @@ public final class SequencerState implements ReplicatedStateMachine {
     @Override
     public byte[] upgradeSnapshotChunk(byte[] chunk) {
         return WholeCatalogUpgrade.upgradeSnapshotChunk(chunk);
+    }
+
+    long getTruncatedTimestamp() {
+        return records.getTruncatedTimestamp();
+    }
+
+    Iterator<TimestampRecord> iterateRecords(long afterTimestamp) {
+        return records.readAfter(afterTimestamp);
+    }
+
+    /** Appends the records up to {@code timestamp} that a later state of this history has committed. */
+    void appendHistory(SequencerState later, long timestamp) {
+        uptimeMillis = later.uptimeMillis;
+        Streams.stream(later.iterateRecords(latestTimestamp))
+                .takeWhile(record -> record.timestamp() <= timestamp)
+                .forEach(record -> {
+                    for (InputEntry entry : record.entries()) {
+                        if (entry.producer() != null) {
+                            producers.advanceProducer(entry.producer(), entry, record.timestamp());
+                        }
+                    }
+                    if (record.catalog() != null) {
+                        catalogs.addVersion(new CatalogVersion(
+                                0, later.catalogs.getCatalog(record.catalog().version())));
+                    }
+                    records.appendRecord(record, uptimeMillis);
+                    latestTimestamp = record.timestamp();
+                });
+        history = later.history.truncateAfter(latestTimestamp);
+    }
+
+    /** Forgets the nodes, and the latest timestamp, which the last command of a restore sets. */
+    void prepareRestore(byte[] workerValue) {
+        workerState = new WorkerState(
+                workerState.version(), workerValue, workerState.replayFloorTimestamp(), workerState.liveBlobs());
+        logView = LogView.EMPTY;
+        knownNodes.clear();
+        latestTimestamp = 0;
+    }
+
+    private boolean restoreChunk(Command.RestoreChunk command) {
+        if (latestTimestamp != 0) {
+            return false;
+        }
+        installSnapshot(List.of(command.chunk()));
+        latestTimestamp = command.latestTimestamp();
+        return true;
     }
 
     private void installSummary(Summary summary) {

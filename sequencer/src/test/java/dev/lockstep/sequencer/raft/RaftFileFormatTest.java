@@ -116,7 +116,7 @@ class RaftFileFormatTest {
                         16,
                         new byte[0]));
         List<Frame> frames = new ArrayList<>();
-        frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false));
+        frames.add(new Metadata(Membership.createInitial(List.of(address)), 17, new Member(0), false));
         for (Command command : commands) {
             state.applyCommand(Command.CODEC.encode(command));
             frames.add(new Entry(frames.size(), 17, Command.CODEC.encode(command)));

@@ -32,6 +32,11 @@ public final class LocalCluster {
 
     private final ClusterDirectory directory;
 
+    /** Nodes that have been launched. */
+    public interface Startup {
+        void waitUntilServing() throws IOException, InterruptedException;
+    }
+
     public LocalCluster(Path path) {
         directory = new ClusterDirectory(path);
     }
@@ -49,13 +54,12 @@ public final class LocalCluster {
     }
 
     /**
-     * Creates the cluster or adds nodes up to {@code nodeCounts}, starts each node that is not running, and returns
-     * when the cluster serves.
+     * Creates the cluster or adds nodes up to {@code nodeCounts}, and starts each node that is not running.
      *
      * @param launcher the {@code lockstep} script
      * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts
      */
-    public void start(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
+    public Startup launchNodes(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
             throws IOException, InterruptedException {
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         LocalSettings settings;
@@ -77,10 +81,12 @@ public final class LocalCluster {
                 }
             }
         }
-        waitUntilServing(started);
-        for (Map.Entry<LocalNode, Process> entry : started.entrySet()) {
-            NodeProcess.setSessionNiceness(entry.getValue(), settings.getNiceness(entry.getKey()));
-        }
+        return () -> {
+            waitUntilServing(started);
+            for (Map.Entry<LocalNode, Process> entry : started.entrySet()) {
+                NodeProcess.setSessionNiceness(entry.getValue(), settings.getNiceness(entry.getKey()));
+            }
+        };
     }
 
     /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */

@@ -18,14 +18,20 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     /** A heap below 2 GB, in which a worker needs the compressed references that ZGC lacks. */
     private static final Pattern SMALL_HEAP_OPTION = Pattern.compile("-Xmx(1[gG]|1?\\d{1,3}[mM])\\b");
 
+    /**
+     * Code that runs once for each timestamp would otherwise be optimized only after minutes. This option needs idle cores,
+     * and on a worker it would delay the compilation of the operators (journal/pacing.md).
+     */
+    private static final String EARLY_COMPILATION_OPTION = "-XX:CompileThresholdScaling=0.1";
+
     private static final int MAX_LOG_COPY_COUNT = 3;
     /** With more processes than this for each core, optimizing compilation costs more than it gains. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 3;
 
-    /** Timestamps otherwise follow each other without a gap, and take all cores of a crowded machine at any load. */
-    private static final String CROWDED_TIMESTAMP_INTERVAL = "200ms";
+    /** Timestamps otherwise follow each other without a gap, and take all cores of an oversubscribed machine at any load. */
+    private static final String OVERSUBSCRIBED_TIMESTAMP_INTERVAL = "200ms";
 
-    private static final int CROWDED_WORKER_NICENESS = 10;
+    private static final int OVERSUBSCRIBED_WORKER_NICENESS = 10;
 
     Map<String, String> getNodeOptions(LocalNode node) {
         int workerCount = layout.getNodes(NodeRole.WORKER).size();
@@ -49,8 +55,8 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         int threadCount = node.role() == NodeRole.WORKER ? getCoreCount() / 2 / workerCount : getCoreCount() / 8;
         options.put("threads", Integer.toString(Math.clamp(threadCount, 1, MAX_WORKER_THREAD_COUNT)));
         options.put("memory-budget", Long.toString(getMemoryBytes() / 2 / workerCount));
-        if (isCrowded()) {
-            options.put("timestamp-interval", CROWDED_TIMESTAMP_INTERVAL);
+        if (isOversubscribed()) {
+            options.put("timestamp-interval", OVERSUBSCRIBED_TIMESTAMP_INTERVAL);
         }
         GatewayPorts ports = node.gatewayPorts();
         if (ports != null) {
@@ -71,8 +77,14 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
             case GATEWAY -> 8192;
         };
         long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, maxHeapMebibytes);
-        int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, 1, getCoreCount());
+        // With one processor the JVM selects the serial collector, which pauses a gateway for seconds after large
+        // statements.
+        int minProcessorCount = Math.min(node.role() == NodeRole.GATEWAY ? 2 : 1, getCoreCount());
+        int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, minProcessorCount, getCoreCount());
         String options = "-Xmx%dm -XX:ActiveProcessorCount=%d".formatted(heapMebibytes, processorCount);
+        if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS && node.role() != NodeRole.WORKER) {
+            options += " " + EARLY_COMPILATION_OPTION;
+        }
         if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS
                 && heapMebibytes == maxHeapMebibytes
                 && !(node.role() == NodeRole.WORKER
@@ -81,19 +93,21 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
                                 .find())) {
             return options + " -XX:+UseZGC -Xms1g";
         }
-        return isCrowdedWorker(node) ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+        return isOversubscribedWorker(node)
+                ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages"
+                : options;
     }
 
     /** Every request passes the few nodes of the other roles, so they must not queue for a core behind the workers. */
     int getNiceness(LocalNode node) {
-        return isCrowdedWorker(node) ? CROWDED_WORKER_NICENESS : 0;
+        return isOversubscribedWorker(node) ? OVERSUBSCRIBED_WORKER_NICENESS : 0;
     }
 
-    private boolean isCrowdedWorker(LocalNode node) {
-        return isCrowded() && node.role() == NodeRole.WORKER;
+    private boolean isOversubscribedWorker(LocalNode node) {
+        return isOversubscribed() && node.role() == NodeRole.WORKER;
     }
 
-    private boolean isCrowded() {
+    private boolean isOversubscribed() {
         return layout.nodes().size() > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());
     }
 

@@ -9,7 +9,7 @@ import dev.lockstep.client.protocol.Message;
 import dev.lockstep.client.session.FeedProtocol;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
-import dev.lockstep.gateway.feed.ColumnarFormat;
+import dev.lockstep.gateway.feed.DeltaFormat;
 import dev.lockstep.gateway.feed.FeedViews;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
@@ -44,7 +44,7 @@ final class LedgerSubscriber extends SimulatedClient {
     private record MessageSink(FeedView view, Consumer<Message> output) implements FeedSink {
         @Override
         public FeedFormat getFormat() {
-            return ColumnarFormat.INSTANCE;
+            return DeltaFormat.INSTANCE;
         }
 
         @Override
@@ -68,7 +68,13 @@ final class LedgerSubscriber extends SimulatedClient {
 
         private void sendPage(FeedEvent event, boolean isComplete, List<Message.EncodedRows> parts) {
             output.accept(new Message.FeedPage(
-                    event.timestamp(), event.isSnapshot(), isComplete, event.isResumable(), parts, List.of()));
+                    event.timestamp(),
+                    event.isSnapshot(),
+                    isComplete,
+                    event.isResumable(),
+                    parts,
+                    List.of(),
+                    event.fingerprint()));
         }
 
         @Override

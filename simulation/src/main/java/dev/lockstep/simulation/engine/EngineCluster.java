@@ -69,6 +69,7 @@ public final class EngineCluster {
     private void startWorker(NodeProcess process) {
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
+                .withStorage(shape.storage())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
                 .withDataflow(new DataflowOptions(chooseLimits(), backfillRowsPerStep, SemanticsVersion.CURRENT));
         WorkerNode worker =

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.Invariant;
@@ -42,7 +43,7 @@ public final class EngineWorkload implements Workload {
         this.cluster = engine.getCluster();
         this.operator = startObserver();
         this.reader = new BankReader(simulation, oracle, engine::pickGateway);
-        this.clients = List.of(
+        this.clients = Lists.newArrayList(
                 new BankProducer(simulation, oracle, engine::pickGateway, "first"),
                 new BankProducer(simulation, oracle, engine::pickGateway, "second"),
                 new BankSqlWriter(simulation, oracle, engine::pickGateway),
@@ -61,6 +62,13 @@ public final class EngineWorkload implements Workload {
     @Override
     public SimulatedCluster getCluster() {
         return cluster;
+    }
+
+    /** Adds a client that alters a table and replaces a view, and returns this workload. */
+    public EngineWorkload addMigrations() {
+        clients.add(new TableMigrator(simulation, oracle, engine::pickGateway));
+        clients.getLast().start();
+        return this;
     }
 
     /** Returns the newest timestamp that each gateway has published. */

@@ -114,18 +114,17 @@ final class TableRecreator extends BankClient {
                                 Expressions.TRUE,
                                 List.of(1),
                                 ReadRequest.START))
-                        .map(request -> readValues(gateway.openScan(snapshot, request), new Batch(1)))
+                        .map(request -> readAllRows(gateway.openScan(snapshot, request), new Batch(1))
+                                .thenApply(
+                                        rows -> Longs.asList(rows.getColumn(0)).subList(0, rows.getRowCount())))
                         .toList()),
                 values -> checkValues(snapshot.timestamp(), values.getFirst(), values.getLast()));
     }
 
-    private static CompletableFuture<List<Long>> readValues(RowScan scan, Batch rows) {
+    static CompletableFuture<Batch> readAllRows(RowScan scan, Batch rows) {
         return scan.fetchPages().thenCompose(result -> {
             result.pages().forEach(page -> page.appendTo(rows, new ValuePool()));
-            return result.isLast()
-                    ? CompletableFuture.completedFuture(
-                            Longs.asList(rows.getColumn(0)).subList(0, rows.getRowCount()))
-                    : readValues(scan, rows);
+            return result.isLast() ? CompletableFuture.completedFuture(rows) : readAllRows(scan, rows);
         });
     }
 

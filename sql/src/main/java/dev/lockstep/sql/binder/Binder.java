@@ -21,6 +21,7 @@ import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.Constants;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
@@ -51,8 +52,9 @@ public final class Binder {
     private final BindingContext context;
     private final AccessRequirements access = new AccessRequirements();
 
-    private Binder(Catalog catalog, List<Expression> parameters, SqlTimeZone zone) {
+    private Binder(Catalog catalog, List<Expression> parameters, SqlTimeZone zone, SessionVariables variables) {
         this.context = new BindingContext(catalog, parameters, zone);
+        context.setSessionVariables(variables);
     }
 
     /** Binds a statement in the time zone UTC. */
@@ -66,21 +68,33 @@ public final class Binder {
      */
     public static BoundStatement bind(
             Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues, SqlTimeZone zone) {
-        return new Binder(
-                        catalog,
-                        parameterValues.stream()
-                                .map(Constants::fromParameterValue)
-                                .toList(),
-                        zone)
-                .bindTopLevel(parsed);
+        return bind(catalog, parsed, parameterValues, zone, 0, SessionVariables.NONE);
+    }
+
+    /** Also gives {@code now()} for the existing rows of a table that gets a column, and the session's variables. */
+    public static BoundStatement bind(
+            Catalog catalog,
+            ParsedStatement parsed,
+            List<Literal> parameterValues,
+            SqlTimeZone zone,
+            long nowTimestamp,
+            SessionVariables variables) {
+        Binder binder = new Binder(
+                catalog,
+                parameterValues.stream().map(Constants::fromParameterValue).toList(),
+                zone,
+                variables);
+        binder.context.setNowTimestamp(nowTimestamp);
+        return binder.bindTopLevel(parsed);
     }
 
     /** Infers the types of the parameters that {@code declaredTypes} omits or gives as UNKNOWN, and of the result. */
-    public static StatementDescription describe(Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes) {
+    public static StatementDescription describe(
+            Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes, SessionVariables variables) {
         List<DataType> types = new ArrayList<>(declaredTypes);
         types.addAll(Collections.nCopies(Math.max(0, parsed.parameterCount() - types.size()), DataType.UNKNOWN));
         if (types.contains(DataType.UNKNOWN)) {
-            Binder inference = new Binder(catalog, createParameters(types), SqlTimeZone.UTC);
+            Binder inference = new Binder(catalog, createParameters(types), SqlTimeZone.UTC, variables);
             inference.bindTopLevel(parsed);
             for (int index = 0; index < types.size(); index++) {
                 if (types.get(index).equals(DataType.UNKNOWN)) {
@@ -90,7 +104,7 @@ public final class Binder {
         }
         return new StatementDescription(
                 types,
-                new Binder(catalog, createParameters(types), SqlTimeZone.UTC)
+                new Binder(catalog, createParameters(types), SqlTimeZone.UTC, variables)
                         .bindTopLevel(parsed)
                         .statement()
                         .getResultColumns());
@@ -128,8 +142,8 @@ public final class Binder {
             // Views, common tables and subqueries multiply each other's depth, which no single limit sees in advance.
             throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "statement is nested too deeply", error);
         }
-        if (context.readsSystemView() && parsed.syntax() instanceof SchemaChange) {
-            throw SqlErrors.createUnsupported("a system catalog in a definition");
+        if (context.getAdHocConstruct() != null && parsed.syntax() instanceof SchemaChange) {
+            throw SqlErrors.createUnsupported(context.getAdHocConstruct() + " in a definition");
         }
         context.getReferencedRelationIds().forEach(id -> access.requireGrant(Privilege.READ, id));
         return access.attachTo(statement, context.readsSystemView());
@@ -176,12 +190,16 @@ public final class Binder {
         }
         long minIntervalMillis = options.takeNonNegativeInteger("min_interval_ms", 0);
         boolean isCursorResumable = options.takeBoolean("resumable");
+        long afterFingerprint = options.takeBigint("after_fingerprint", 0);
+        boolean hasFingerprints = options.takeBoolean("fingerprints") || afterFingerprint != 0;
         options.checkAllTaken();
         return new Statement.Subscribe(
                 views,
                 new RowExpressionBinder(context).evaluateTimestamp(syntax.after(), "AFTER"),
                 minIntervalMillis,
-                isCursorResumable);
+                isCursorResumable,
+                hasFingerprints,
+                afterFingerprint);
     }
 
     private Statement bindExplainView(@Nullable String viewName) {

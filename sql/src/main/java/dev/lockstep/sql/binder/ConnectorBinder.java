@@ -14,7 +14,6 @@ import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -79,12 +78,10 @@ final class ConnectorBinder {
                     "Kafka source \"%s\" has no snapshot; to read its topic again, drop it, truncate its tables and create it",
                     change.name());
         }
-        Map<String, String> options =
-                new HashMap<>(ConnectorOptions.alterOptions(connector, change.options(), change.resetNames()));
-        String revision = Long.toString(connector.getRevision(Request.RETRY) + 1);
-        options.put(Request.RETRY.getOptionName(), revision);
-        options.put(alter.request().getOptionName(), revision);
-        return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(connector.withOptions(options));
+        Map<String, String> options = ConnectorOptions.alterOptions(connector, change.options(), change.resetNames());
+        return ConnectorTable.addMissingTables(catalog)
+                .buildNextVersion()
+                .putConnector(connector.withOptions(options).withRequest(alter.request()));
     }
 
     private static Direction getDirection(ObjectKind kind) {

@@ -63,7 +63,7 @@ final class ConnectorOptions {
             CatalogConnector connector, Map<String, String> changes, List<String> resetNames) {
         Map<String, String> kept = new HashMap<>(connector.options());
         for (String name : resetNames) {
-            if (INTERNAL_NAMES.contains(name) || !(kept.containsKey(name) || PASSWORD_NAMES.contains(name))) {
+            if (isInternal(name) || !(kept.containsKey(name) || PASSWORD_NAMES.contains(name))) {
                 throw Options.createInvalidValue(name, "is not an option of " + connector);
             }
         }
@@ -74,10 +74,14 @@ final class ConnectorOptions {
                 .startsWith("sasl")) {
             kept.keySet().removeAll(Sets.union(PASSWORD_NAMES, Set.of("sasl_mechanism", "user")));
         }
-        Map<String, String> given = new HashMap<>(Maps.filterKeys(kept, name -> !INTERNAL_NAMES.contains(name)));
+        Map<String, String> given = new HashMap<>(Maps.filterKeys(kept, name -> !isInternal(name)));
         given.putAll(changes);
         return bindOptions(
-                connector.direction(), connector.system(), given, Maps.filterKeys(kept, INTERNAL_NAMES::contains));
+                connector.direction(), connector.system(), given, Maps.filterKeys(kept, ConnectorOptions::isInternal));
+    }
+
+    private static boolean isInternal(String name) {
+        return INTERNAL_NAMES.contains(name) || name.startsWith(CatalogConnector.TARGET_NAME_PREFIX);
     }
 
     private void bindPostgresOptions(Direction direction) {

@@ -10,23 +10,23 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
-import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.DefaultMarker;
-import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Computes the rows of one INSERT from VALUES, or from a SELECT that reads no table. A write is not ordered with a read,
- * so an INSERT from a table could not give PostgreSQL's serializable result.
- */
+/** Computes the rows of one INSERT from VALUES or a simple query of constants, or else binds the query that yields them. */
 final class InsertedRows {
     private final BindingContext context;
     private final RowExpressionBinder binder;
@@ -42,21 +42,45 @@ final class InsertedRows {
         this.namesColumns = namesColumns;
     }
 
-    List<List<Expression>> bind(QuerySyntax source) {
-        if (source instanceof ValuesSyntax values) {
-
-            return values.rows().stream().map(this::bindValuesRow).toList();
+    Statement bind(QueryStatement source, Statement.@Nullable ConflictAction conflict) {
+        if (source.query() instanceof ValuesSyntax values && source.asOf() == null) {
+            return new Statement.Insert(
+                    table, values.rows().stream().map(this::bindValuesRow).toList(), conflict);
         }
-        BoundQuery query = QueryBinder.bind(source, context);
+        BoundQuery query = QueryBinder.bind(source.query(), context);
         checkValueCount(query.names().size());
-        List<List<Expression>> rows = new ArrayList<>();
-        for (List<Expression> row : evaluateRows(query.plan())) {
-            rows.add(fillRow(
-                    query.names().size(),
-                    (position, column) -> binder.assignToColumn(
-                            Expressions.substituteColumns(query.outputs().get(position), row), column)));
+        if (source.asOf() != null
+                || !LogicalPlans.listNodes(query.plan()).stream()
+                        .allMatch(node ->
+                                node instanceof ConstantRows || node instanceof Project || node instanceof Filter)) {
+            return bindQuery(query, source.asOf(), conflict);
         }
-        return rows;
+        return new Statement.Insert(
+                table,
+                evaluateRows(query.plan()).stream()
+                        .map(row -> assignOutputs(query, row))
+                        .toList(),
+                conflict);
+    }
+
+    /** Returns the insertion of a query's rows, converted to the table's columns. */
+    Statement.InsertQuery bindQuery(
+            BoundQuery query, @Nullable ExpressionSyntax asOf, Statement.@Nullable ConflictAction conflict) {
+        LogicalPlan rows = query.plan() instanceof Project project
+                ? new Project(project.input(), assignOutputs(query, project.expressions()))
+                : new Project(query.plan(), assignOutputs(query, Plans.getColumns(query.plan())));
+        return new Statement.InsertQuery(
+                table,
+                new Statement.Select(rows, table.columns(), List.of(), binder.evaluateTimestamp(asOf, "AS OF")),
+                conflict);
+    }
+
+    /** Returns the table's row for one {@code row} of the query's plan. */
+    private List<Expression> assignOutputs(BoundQuery query, List<Expression> row) {
+        return fillRow(
+                query.names().size(),
+                (position, column) -> binder.assignToColumn(
+                        Expressions.substituteColumns(query.outputs().get(position), row), column));
     }
 
     private List<Expression> bindValuesRow(List<ExpressionSyntax> values) {
@@ -102,8 +126,7 @@ final class InsertedRows {
                                         evaluate(filter.predicate(), row), "WHERE of an INSERT")
                                 .equals(Expressions.TRUE))
                         .toList();
-            default ->
-                throw SqlErrors.createUnsupported("INSERT from a query over anything but VALUES or generate_series");
+            default -> throw new IllegalArgumentException("plan=" + plan + " is not constant");
         };
     }
 

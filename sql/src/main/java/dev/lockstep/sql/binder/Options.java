@@ -35,6 +35,10 @@ final class Options {
         return Objects.equals(takeValue(name, DataType.BOOLEAN), true);
     }
 
+    long takeBigint(String name, long defaultValue) {
+        return takeValue(name, DataType.BIGINT) instanceof Long given ? given : defaultValue;
+    }
+
     long takeNonNegativeInteger(String name, long defaultValue) {
         long value = takeValue(name, DataType.INTEGER) instanceof Long given ? given : defaultValue;
         if (value < 0) {

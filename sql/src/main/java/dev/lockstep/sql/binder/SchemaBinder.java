@@ -1,5 +1,6 @@
 package dev.lockstep.sql.binder;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -8,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
@@ -18,19 +20,21 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterRelation;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateTableAs;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateView;
 import dev.lockstep.sql.syntax.StatementSyntax.DropObjects;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import dev.lockstep.sql.syntax.StatementSyntax.SchemaChange;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Binds CREATE and ALTER of tables, views, sources and sinks to the next catalog version. */
 final class SchemaBinder {
@@ -70,7 +74,16 @@ final class SchemaBinder {
         return relation;
     }
 
-    private static ObjectKind getKind(CatalogRelation relation) {
+    /** Throws unless a relation may be given this name, and requires the privilege to create one. */
+    static void checkNewName(String name, AccessRequirements access) {
+        access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
+        if (name.contains(".")) {
+            throw SqlErrors.createUnsupported(
+                    "the name \"%s\", which has a schema other than public or a dot,".formatted(name));
+        }
+    }
+
+    static ObjectKind getKind(CatalogRelation relation) {
         if (relation instanceof CatalogView view) {
             return view.materialized() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW;
         }
@@ -93,6 +106,8 @@ final class SchemaBinder {
                         create.name(),
                         create.ifNotExists(),
                         () -> bindView(create));
+            case CreateTableAs create -> createTableAs(create);
+            case AlterRelation alter -> new AlterBinder(context, access, alter).bind();
             case AlterOptions alter -> alterOptions(alter);
             case AlterConnector alter -> {
                 access.requireSuperuser();
@@ -110,16 +125,27 @@ final class SchemaBinder {
         };
     }
 
-    private Statement createRelation(
+    private Statement.ChangeCatalog createRelation(
             String commandTag, String name, boolean ifNotExists, Supplier<CatalogRelation> relationBinder) {
-        access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
-        if (name.contains(".")) {
-            throw SqlErrors.createUnsupported(
-                    "the name \"%s\", which has a schema other than public or a dot,".formatted(name));
-        } else if (catalog.findRelation(name) != null) {
+        checkNewName(name, access);
+        if (catalog.findRelation(name) != null) {
             return skipExisting(commandTag, ifNotExists, ErrorCode.DUPLICATE_TABLE, "relation \"%s\"".formatted(name));
         }
         return createChange(commandTag, catalog.buildNextVersion().putRelation(relationBinder.get()));
+    }
+
+    private Statement createTableAs(CreateTableAs create) {
+        BoundQuery query =
+                QueryBinder.bind(create.source().query(), context).withAliases(create.columnNames(), create.name());
+        CatalogTable table = TableBinder.bindTable(create, query, catalog);
+        Statement.ChangeCatalog change =
+                createRelation("CREATE TABLE AS", create.name(), create.ifNotExists(), () -> table);
+        return change.catalog() == null || !create.withData()
+                ? change
+                : new Statement.CreateTableAs(
+                        change,
+                        new InsertedRows(context, table, table.definition().listVisibleColumns(), true)
+                                .bindQuery(query, create.source().asOf(), null));
     }
 
     private CatalogView bindView(CreateView create) {
@@ -132,28 +158,50 @@ final class SchemaBinder {
         Duration historyRetention = create.materialized() ? options.takeDuration(HISTORY_RETENTION) : null;
         options.checkAllTaken();
         return new CatalogView(
-                catalog.getNextId(),
-                create.name(),
-                query.getColumns(),
-                create.materialized(),
-                query.getVisiblePlan(),
-                query.getVisibleOrdering(),
-                create.queryText(),
-                List.copyOf(context.getReferencedRelationIds()),
-                Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION));
+                        catalog.getNextId(),
+                        create.name(),
+                        query.getColumns(),
+                        create.materialized(),
+                        query.getVisiblePlan(),
+                        query.getVisibleOrdering(),
+                        create.queryText(),
+                        List.copyOf(context.getReferencedRelationIds()),
+                        Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION))
+                .withInputSchemas(catalog);
     }
 
-    /** The replacement gets a new id, so that it still follows the relations that it reads, and inherits the grants. */
+    /** Replaces a view. A materialized view with the same columns keeps its id; any other gets a new one, and inherits the grants. */
     private Statement replaceView(CreateView create) {
         access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
-        int oldId = getRelation(catalog, ObjectKind.VIEW, create.name()).id();
-        CatalogView view = bindView(create);
-        if (Stream.concat(catalog.getViews().stream(), Stream.of(view))
-                .anyMatch(other -> other.dependencyIds().contains(oldId))) {
+        ObjectKind kind = create.materialized() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW;
+        String commandTag = "CREATE " + kind.getKeywords();
+        CatalogView old = (CatalogView) getRelation(catalog, kind, create.name());
+        int oldId = old.id();
+        CatalogView bound = bindView(create);
+        CatalogView view = create.options().isEmpty() ? bound.withHistoryRetention(old.historyRetention()) : bound;
+        Set<Integer> affectedIds = Dependencies.findDependents(catalog, List.of(oldId));
+        if (create.materialized()
+                && view.columns().equals(old.columns())
+                && Collections.disjoint(view.dependencyIds(), affectedIds)) {
+            Catalog.Builder next = catalog.buildNextVersion();
+            for (int id : affectedIds) {
+                CatalogView affected = (CatalogView) catalog.getRelation(id);
+                next.putRelation((id == oldId ? view : affected).toRevisionOf(affected));
+            }
+            return createChange(commandTag, next);
+        }
+        if (affectedIds.size() > 1
+                || view.dependencyIds().contains(oldId)
+                || catalog.getConnectors().stream()
+                        .anyMatch(sink -> sink.relationIds().contains(oldId))) {
             throw LockstepException.format(
                     ErrorCode.DEPENDENT_OBJECTS_EXIST,
-                    "cannot replace view \"%s\" because a view depends on it",
-                    create.name());
+                    "cannot replace view \"%s\" because a view %s",
+                    create.name(),
+                    create.materialized()
+                            ? "or sink depends on it; the new query must not read it, and must have the columns "
+                                    + Lists.transform(old.columns(), column -> column.name() + " " + column.type())
+                            : "depends on it");
         }
         Catalog.Builder next = catalog.buildNextVersion().removeRelation(oldId).putRelation(view);
         for (CatalogUser user : catalog.getUsers()) {
@@ -161,7 +209,7 @@ final class SchemaBinder {
                     .map(grant -> grant.relationId() == oldId ? new Grant(grant.privilege(), view.id()) : grant)
                     .toList()));
         }
-        return createChange("CREATE VIEW", next);
+        return createChange(commandTag, next);
     }
 
     private Statement alterOptions(AlterOptions alter) {
@@ -203,14 +251,15 @@ final class SchemaBinder {
         return createChange(commandTag, ConnectorBinder.createConnector(catalog, create));
     }
 
-    private static Statement skipExisting(String commandTag, boolean ifNotExists, ErrorCode code, String description) {
+    private static Statement.ChangeCatalog skipExisting(
+            String commandTag, boolean ifNotExists, ErrorCode code, String description) {
         if (!ifNotExists) {
             throw new LockstepException(code, description + " already exists");
         }
         return new Statement.ChangeCatalog(commandTag, null, List.of(description + " already exists, skipping"));
     }
 
-    private static Statement createChange(String commandTag, Catalog.Builder next) {
+    private static Statement.ChangeCatalog createChange(String commandTag, Catalog.Builder next) {
         return new Statement.ChangeCatalog(commandTag, next.build(), List.of());
     }
 }

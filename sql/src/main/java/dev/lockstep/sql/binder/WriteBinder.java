@@ -23,7 +23,6 @@ import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
@@ -51,20 +50,17 @@ final class WriteBinder {
 
     Statement bindInsert(InsertSyntax insert) {
         CatalogTable table = getWritableTable(insert.table().name());
-        List<List<Expression>> rows = insert.source() == null
-                ? List.of(table.defaults())
+        Statement.ConflictAction conflict = insert.conflict() == null
+                ? null
+                : bindConflict(table, insert.table().alias(), insert.conflict());
+        return insert.source() == null
+                ? new Statement.Insert(table, List.of(table.defaults()), conflict)
                 : new InsertedRows(
                                 context,
                                 table,
                                 resolveColumns(table, insert.columnNames()),
                                 !insert.columnNames().isEmpty())
-                        .bind(insert.source());
-        return new Statement.Insert(
-                table,
-                rows,
-                insert.conflict() == null
-                        ? null
-                        : bindConflict(table, insert.table().alias(), insert.conflict()));
+                        .bind(insert.source(), conflict);
     }
 
     Statement bindUpdate(UpdateSyntax update) {
@@ -154,14 +150,15 @@ final class WriteBinder {
                 : new CatalogTable(
                         table.definition(),
                         table.defaults().stream().map(context::finish).toList(),
-                        table.retention());
+                        table.retention(),
+                        table.alterations());
     }
 
     /** Returns the indexes of the named columns, or of all columns if none is named. */
     private static List<Integer> resolveColumns(CatalogTable table, List<String> names) {
         SchemaBinder.checkDistinctColumns(names);
         return names.isEmpty()
-                ? IntStream.range(0, table.columns().size()).boxed().toList()
+                ? table.definition().listVisibleColumns()
                 : names.stream().map(table.definition()::getColumnIndex).toList();
     }
 }

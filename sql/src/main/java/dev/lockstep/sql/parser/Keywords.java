@@ -1,9 +1,10 @@
 package dev.lockstep.sql.parser;
 
+import com.google.common.collect.Sets;
 import java.util.Set;
 
 /** The keyword categories of PostgreSQL 15 that restrict where a word can be an identifier. */
-final class Keywords {
+public final class Keywords {
     private static final Set<String> RESERVED = splitWords("""
             all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create
             current_catalog current_date current_role current_time current_timestamp current_user default deferrable
@@ -21,6 +22,10 @@ final class Keywords {
     /** Returns whether {@code word} cannot name a table or column unless it is quoted. */
     static boolean isReserved(String word) {
         return RESERVED.contains(word) || FUNCTION_NAME_ONLY.contains(word);
+    }
+
+    public static Set<String> getReservedWords() {
+        return Sets.union(RESERVED, FUNCTION_NAME_ONLY);
     }
 
     /** Returns whether {@code word} is reserved but can name a function, as {@code left} does. */

@@ -17,6 +17,7 @@ import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.SetOperator;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import dev.lockstep.sql.syntax.TableSyntax;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +58,8 @@ final class QueryParser {
             if (!tokens.accept("with")) {
                 return parseOrderedQuery();
             }
-            tokens.refuse("WITH RECURSIVE", "recursive");
-            return new WithQuery(tokens.parseList(this::parseCommonTable), parseOrderedQuery());
+            return new WithQuery(
+                    tokens.accept("recursive"), tokens.parseList(this::parseCommonTable), parseOrderedQuery());
         });
     }
 
@@ -184,5 +185,12 @@ final class QueryParser {
         boolean hasAlias =
                 !tokens.isAtAsOf() && (tokens.accept("as") || tokens.peek().isIdentifier());
         return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null);
+    }
+
+    /** Parses a query with its optional AS OF. */
+    QueryStatement parseQueryStatement() {
+        QuerySyntax query = parseQuery();
+        return new QueryStatement(
+                query, tokens.accept("as", "of") ? getExpressionParser().parseExpression() : null);
     }
 }

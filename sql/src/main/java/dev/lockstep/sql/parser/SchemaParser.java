@@ -7,14 +7,22 @@ import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.AddColumn;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterAction;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
+import dev.lockstep.sql.syntax.StatementSyntax.AlterRelation;
 import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
+import dev.lockstep.sql.syntax.StatementSyntax.CreateTableAs;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateView;
+import dev.lockstep.sql.syntax.StatementSyntax.DropColumn;
 import dev.lockstep.sql.syntax.StatementSyntax.DropObjects;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
+import dev.lockstep.sql.syntax.StatementSyntax.RenameColumn;
+import dev.lockstep.sql.syntax.StatementSyntax.RenameRelation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +48,9 @@ final class SchemaParser {
 
     StatementSyntax parseCreate() {
         if (tokens.accept("or", "replace")) {
+            boolean materialized = tokens.accept("materialized");
             tokens.expect("view");
-            return parseCreateView(false, true);
+            return parseCreateView(materialized, true);
         }
         ObjectKind kind = parseObjectKind("CREATE");
         return switch (kind) {
@@ -56,7 +65,7 @@ final class SchemaParser {
         ObjectKind kind = parseObjectKind("DROP");
         boolean ifExists = tokens.accept("if", "exists");
         List<String> names = tokens.parseList(tokens::expectRelationName);
-        return new DropObjects(kind, names, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
+        return new DropObjects(kind, names, ifExists, acceptCascade());
     }
 
     StatementSyntax parseRefresh() {
@@ -71,16 +80,68 @@ final class SchemaParser {
 
     StatementSyntax parseAlter() {
         ObjectKind kind = parseObjectKind("ALTER");
-        String name = tokens.expectRelationName();
         if (kind != ObjectKind.SOURCE && kind != ObjectKind.SINK) {
-            return parseAlterOptions(kind, name);
+            return parseAlterRelation(kind);
         }
+        String name = tokens.expectRelationName();
         for (CatalogConnector.Request request : CatalogConnector.Request.values()) {
             if (tokens.accept(Ascii.toLowerCase(request.name()).split("_"))) {
                 return new AlterConnector(new AlterOptions(kind, name, Map.of(), List.of()), request);
             }
         }
         return new AlterConnector(parseAlterOptions(kind, name), CatalogConnector.Request.RETRY);
+    }
+
+    private StatementSyntax parseAlterRelation(ObjectKind kind) {
+        boolean ifExists = tokens.accept("if", "exists");
+        tokens.accept("only");
+        String name = tokens.expectRelationName();
+        if (tokens.accept("rename")) {
+            return new AlterRelation(kind, name, ifExists, List.of(parseRename()));
+        } else if (kind == ObjectKind.TABLE && (tokens.isAt("add") || tokens.isAt("drop"))) {
+            return new AlterRelation(kind, name, ifExists, tokens.parseList(this::parseColumnAction));
+        }
+        AlterOptions change = parseAlterOptions(kind, name);
+        if (ifExists) {
+            throw SqlErrors.createUnsupported("IF EXISTS with SET or RESET");
+        }
+        return change;
+    }
+
+    private AlterAction parseRename() {
+        if (tokens.accept("to")) {
+            return new RenameRelation(tokens.expectIdentifier());
+        }
+        tokens.refuse("RENAME CONSTRAINT", "constraint");
+        tokens.accept("column");
+        String name = tokens.expectIdentifier();
+        tokens.expect("to");
+        return new RenameColumn(name, tokens.expectIdentifier());
+    }
+
+    private AlterAction parseColumnAction() {
+        boolean isDrop = tokens.accept("drop");
+        if (!isDrop && !tokens.accept("add")) {
+            throw SqlErrors.createUnsupported("ALTER TABLE ... " + Ascii.toUpperCase(tokens.expectLabel()));
+        }
+        tokens.refuse("adding or dropping a constraint", "constraint");
+        tokens.refuse("adding a primary key", "primary", "key");
+        tokens.accept("column");
+        if (isDrop) {
+            boolean ifExists = tokens.accept("if", "exists");
+            return new DropColumn(tokens.expectIdentifier(), ifExists, acceptCascade());
+        }
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        List<String> primaryKey = new ArrayList<>();
+        ColumnSyntax column = parseColumn(primaryKey);
+        if (!primaryKey.isEmpty()) {
+            throw SqlErrors.createUnsupported("adding a primary key");
+        }
+        return new AddColumn(column, ifNotExists);
+    }
+
+    private boolean acceptCascade() {
+        return !tokens.accept("restrict") && tokens.accept("cascade");
     }
 
     private AlterOptions parseAlterOptions(ObjectKind kind, String name) {
@@ -106,7 +167,9 @@ final class SchemaParser {
     private StatementSyntax parseCreateTable() {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         String name = tokens.expectRelationName();
-        tokens.refuse("CREATE TABLE AS", "as");
+        if (!tokens.isAt("(") || tokens.peek(2).matches(",") || tokens.peek(2).matches(")")) {
+            return parseCreateTableAs(name, ifNotExists);
+        }
         List<ColumnSyntax> columns = new ArrayList<>();
         List<String> primaryKey = new ArrayList<>();
         tokens.expect("(");
@@ -121,6 +184,15 @@ final class SchemaParser {
         tokens.expect(")");
         tokens.refuse("PARTITION BY on a table", "partition", "by");
         return new CreateTable(name, ifNotExists, columns, primaryKey, OptionParser.parseWithOptions(tokens));
+    }
+
+    private StatementSyntax parseCreateTableAs(String name, boolean ifNotExists) {
+        List<String> columnNames = tokens.parseOptionalIdentifiers();
+        Map<String, String> options = OptionParser.parseWithOptions(tokens);
+        tokens.expect("as");
+        QueryStatement source = queries.parseQueryStatement();
+        boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+        return new CreateTableAs(name, ifNotExists, columnNames, options, source, withData);
     }
 
     private ColumnSyntax parseColumn(List<String> primaryKey) {

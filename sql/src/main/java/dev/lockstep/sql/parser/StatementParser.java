@@ -5,7 +5,6 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
-import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CopyFromSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CopyToSyntax;
@@ -26,7 +25,7 @@ import java.util.Set;
 final class StatementParser {
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
             call checkpoint cluster comment do execute import listen load lock merge move notify prepare reassign
-            reindex release savepoint security unlisten""");
+            reindex security""");
     private static final Set<String> LEGACY_COPY_OPTIONS = Set.of("delimiter", "null", "quote", "escape", "encoding");
 
     private final TokenStream tokens;
@@ -101,9 +100,7 @@ final class StatementParser {
         if (tokens.accept("subscribe")) {
             return parseSubscribe();
         }
-        QuerySyntax query = queries.parseQuery();
-        return new QueryStatement(
-                query, tokens.accept("as", "of") ? queries.getExpressionParser().parseExpression() : null);
+        return queries.parseQueryStatement();
     }
 
     private StatementSyntax parseSubscribe() {

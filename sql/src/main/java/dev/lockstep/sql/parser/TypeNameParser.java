@@ -15,16 +15,8 @@ final class TypeNameParser {
 
     static TypeName parseTypeName(TokenStream tokens) {
         TypeName type = parseScalarType(tokens);
-        tokens.refuse("an array type", "[");
         tokens.refuse("an array type", "array");
-        return type;
-    }
-
-    /** Parses {@code type[]} and returns {@code type}. */
-    static TypeName parseArrayElementType(TokenStream tokens) {
-        TypeName type = parseScalarType(tokens);
-        tokens.expect("[", "]");
-        return type;
+        return tokens.accept("[", "]") ? new TypeName(type.name() + TypeName.ARRAY_SUFFIX, type.modifiers()) : type;
     }
 
     private static TypeName parseScalarType(TokenStream tokens) {

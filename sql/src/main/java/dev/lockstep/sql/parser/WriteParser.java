@@ -2,12 +2,12 @@ package dev.lockstep.sql.parser;
 
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
-import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.AssignmentSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.ConflictSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.DeleteSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.InsertSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import dev.lockstep.sql.syntax.StatementSyntax.TargetTable;
 import dev.lockstep.sql.syntax.StatementSyntax.TruncateSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
@@ -32,7 +32,7 @@ final class WriteParser {
         String name = tokens.expectRelationName();
         TargetTable table = new TargetTable(name, tokens.accept("as") ? tokens.expectIdentifier() : name);
         List<String> columnNames = tokens.parseOptionalIdentifiers();
-        QuerySyntax source = tokens.accept("default", "values") ? null : queries.parseQuery();
+        QueryStatement source = tokens.accept("default", "values") ? null : queries.parseQueryStatement();
         ConflictSyntax conflict = tokens.accept("on", "conflict") ? parseConflict() : null;
         tokens.refuse("RETURNING", "returning");
         return new InsertSyntax(table, columnNames, source, conflict);

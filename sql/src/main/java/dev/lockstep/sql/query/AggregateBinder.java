@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -45,8 +46,9 @@ final class AggregateBinder {
         }
         QueryLevel owner = findOwner(Plans.concatenate(
                 arguments, filter == null ? sortExpressions : Plans.concatenate(sortExpressions, List.of(filter))));
-        List<SortKey> concatenationOrdering =
-                ordering.isEmpty() && !call.distinct() ? owner.getInputOrdering() : ordering;
+        List<SortKey> concatenationOrdering = !ordering.isEmpty()
+                ? ordering
+                : call.distinct() ? getDistinctOrdering(call, arguments) : owner.getInputOrdering();
         return new Aggregates(call, arguments, filter, (function, primitiveArguments, type) -> {
                     boolean distinct =
                             call.distinct() && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
@@ -58,6 +60,13 @@ final class AggregateBinder {
                                     _ -> createResult(owner, type));
                 })
                 .expand();
+    }
+
+    /** PostgreSQL finds distinct values by sorting them. Without an ordering, they would sort as text. */
+    private static List<SortKey> getDistinctOrdering(FunctionCall call, List<Expression> arguments) {
+        return call.name().equals("array_agg")
+                ? Lists.transform(arguments, value -> new SortKey(Coercions.resolveUnknown(value), false, false))
+                : List.of();
     }
 
     Expression bindGrouping(List<Expression> arguments) {

@@ -35,6 +35,7 @@ final class Aggregates {
             "every",
             "bool_or",
             "string_agg",
+            "array_agg",
             "variance",
             "var_samp",
             "var_pop",
@@ -99,6 +100,15 @@ final class Aggregates {
                         AggregateFunction.STRING_AGG,
                         List.of(applyFilter(coerceArgument(0, DataType.TEXT)), coerceArgument(1, DataType.TEXT)),
                         DataType.TEXT);
+            case "array_agg" ->
+                ArrayExpressions.encloseElements(
+                        primitives.create(
+                                AggregateFunction.STRING_AGG,
+                                List.of(
+                                        applyFilter(ArrayExpressions.formatElement(countedValue)),
+                                        new Literal(",", DataType.TEXT)),
+                                DataType.TEXT),
+                        value.type());
             default -> computeDispersion(countedValue);
         };
     }
@@ -136,7 +146,7 @@ final class Aggregates {
     }
 
     private Expression findExtremum(AggregateFunction function, Expression value) {
-        Expression argument = value.type().isText() ? coerceArgument(0, DataType.TEXT) : value;
+        Expression argument = Coercions.checkOrdered(value).type().isText() ? coerceArgument(0, DataType.TEXT) : value;
         return primitives.create(function, List.of(applyFilter(argument)), argument.type());
     }
 

@@ -42,6 +42,9 @@ public final class BindingContext {
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
+    private long nowTimestamp;
+    private SessionVariables sessionVariables = SessionVariables.NONE;
+    private @Nullable String adHocConstruct;
     private boolean defersZone;
     private boolean readsSystemView;
     private int levelCount;
@@ -59,6 +62,15 @@ public final class BindingContext {
         return catalog;
     }
 
+    /** Returns {@code now()} for the rows that exist when a column is added. */
+    public long getNowTimestamp() {
+        return nowTimestamp;
+    }
+
+    public void setNowTimestamp(long timestamp) {
+        nowTimestamp = timestamp;
+    }
+
     public SqlTimeZone getZone() {
         return zone;
     }
@@ -69,6 +81,23 @@ public final class BindingContext {
      */
     public void deferZone() {
         defersZone = true;
+    }
+
+    /** Notes a construct that a definition cannot store. */
+    void requireAdHoc(String construct) {
+        adHocConstruct = construct;
+    }
+
+    public @Nullable String getAdHocConstruct() {
+        return readsSystemView ? "a system catalog" : adHocConstruct;
+    }
+
+    public void setSessionVariables(SessionVariables variables) {
+        sessionVariables = variables;
+    }
+
+    SessionVariables getSessionVariables() {
+        return sessionVariables;
     }
 
     boolean defersZone() {
@@ -95,9 +124,10 @@ public final class BindingContext {
             return expression;
         }
         return Expressions.transform(SqlLimits.checkExpressionSize(expression), node -> {
-            if (node instanceof Parameter parameter && !parameter.type().isText()) {
+            if (node instanceof Parameter parameter
+                    && (!parameter.type().isText() || parameter.type().isArray())) {
                 inferredParameterTypes.putIfAbsent(
-                        parameter.index(), DataType.of(parameter.type().kind()));
+                        parameter.index(), parameter.type().withoutModifiers());
             }
             Expression zoned = defersZone && !SessionZones.isLocalConstant(node)
                     ? SessionZones.foldWithoutZone(node)

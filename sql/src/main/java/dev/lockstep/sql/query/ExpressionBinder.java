@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import com.google.common.base.Ascii;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -9,6 +8,7 @@ import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -17,8 +17,11 @@ import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArraySubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.CaseBranch;
@@ -43,12 +46,17 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.RangeTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Subscript;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
-import dev.lockstep.sql.system.SystemViews;
+import dev.lockstep.sql.syntax.QuerySyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
+import dev.lockstep.sql.syntax.TableSyntax;
+import dev.lockstep.sql.syntax.TableSyntax.AliasedTable;
+import dev.lockstep.sql.syntax.TableSyntax.DerivedTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 
 /** Resolves the names and types of a scalar expression. Subqueries, aggregates and window functions become variables. */
 final class ExpressionBinder {
@@ -60,6 +68,8 @@ final class ExpressionBinder {
             "current_date",
             DataType.DATE);
 
+    private static final Set<String> CONCATENATIONS = Set.of("||", "concat", "concat_ws");
+
     private final Scope scope;
 
     ExpressionBinder(Scope scope) {
@@ -67,7 +77,11 @@ final class ExpressionBinder {
     }
 
     Expression bind(ExpressionSyntax syntax) {
-        return scope.context().bindNested(() -> bindNode(syntax));
+        Expression bound = scope.context().bindNested(() -> bindNode(syntax));
+        if (bound.type().derived() != null) {
+            scope.context().requireAdHoc("a value of type " + bound.type());
+        }
+        return bound;
     }
 
     private Expression bindNode(ExpressionSyntax syntax) {
@@ -106,8 +120,10 @@ final class ExpressionBinder {
             case ExistsTest test -> new SubqueryBinder(scope).bindExists(test.query());
             case ScalarSubquery subquery -> new SubqueryBinder(scope).bindScalar(subquery.query());
             case CaseSyntax caseSyntax -> bindCase(caseSyntax);
-            case TypeCast cast ->
-                Coercions.coerce(bind(cast.operand()), TypeNames.resolve(cast.type()), CoercionContext.EXPLICIT);
+            case TypeCast cast -> bindCast(cast);
+            case ArrayConstructor array -> ArrayExpressions.createArray(scope.bindAll(array.elements()));
+            case ArraySubquery subquery -> bind(aggregateRows(subquery.query()));
+            case Subscript subscript -> ArrayExpressions.getElement(bind(subscript.array()), bind(subscript.index()));
             case FunctionCall call -> bindFunction(call);
             case RowConstructor _, AllColumns _ ->
                 throw SqlErrors.createUnsupported("a row value outside a comparison");
@@ -137,6 +153,8 @@ final class ExpressionBinder {
         List<ExpressionSyntax> operands = call.operands();
         if (operands.getFirst() instanceof RowConstructor && operands.getLast() instanceof ScalarSubquery) {
             throw SqlErrors.createUnsupported("a comparison of a row with a subquery other than by IN, ANY or ALL");
+        } else if (call.symbol().equals("||") && operands.size() == 2) {
+            return bindScalarFunction(call.symbol(), scope.bindAll(operands));
         } else if (operands.size() != 2) {
             return Calls.bindOperator(call.symbol(), scope.bindAll(operands));
         }
@@ -165,21 +183,54 @@ final class ExpressionBinder {
                 Comparisons.applyOperator(">=", operand, start), Comparisons.applyOperator("<=", operand, end)));
     }
 
-    /** A NULL array compares as one NULL element does, and so does a parameter while a statement is only described. */
+    /** A constant array becomes a list, so that it can name keys and stand in a view. */
     private Expression bindQuantifiedArray(QuantifiedArray syntax) {
-        Expression array = Coercions.coerce(bind(syntax.array()), DataType.TEXT, CoercionContext.IMPLICIT);
-        List<Expression> elements = array instanceof Literal(String text, DataType _)
-                ? ArrayText.parseElements(text)
-                : List.of(Constants.createUntyped(null));
-        DataType elementType =
-                syntax.elementType() == null ? DataType.UNKNOWN : TypeNames.resolve(syntax.elementType());
-        return Comparisons.applyQuantified(
-                syntax.symbol(),
-                syntax.isAll(),
-                bindFields(syntax.operand()),
-                elements.stream()
-                        .map(element -> List.of(Coercions.coerce(element, elementType, CoercionContext.EXPLICIT)))
+        List<Expression> operand = bindFields(syntax.operand());
+        Expression array = scope.context().bindNested(() -> bindNode(syntax.array()));
+        if (array.type().equals(DataType.UNKNOWN) && array instanceof Parameter) {
+            DataType elementType = Coercions.resolveUnknown(operand.getFirst()).type();
+            array = Coercions.coerce(array, DataType.arrayOf(elementType), CoercionContext.IMPLICIT);
+        }
+        if (Variables.collect(List.of(array)).isEmpty()
+                && Expressions.containsNode(array, Parameter.class::isInstance)) {
+            // The statement is only described, which needs the parameter's type.
+            array = new Literal(null, scope.context().finish(array).type());
+        }
+        if (array instanceof Literal constant && array.type().isText()) {
+            return Comparisons.applyQuantified(
+                    syntax.symbol(),
+                    syntax.isAll(),
+                    operand,
+                    ArrayExpressions.listElements(constant).stream()
+                            .map(List::of)
+                            .toList());
+        }
+        scope.context().requireAdHoc("an array");
+        return ArrayExpressions.testMembership(syntax.symbol(), syntax.isAll(), bind(syntax.operand()), array);
+    }
+
+    private Expression bindCast(TypeCast cast) {
+        DataType type = TypeNames.resolveInExpression(cast.type());
+        SystemCallBinder casts = new SystemCallBinder(scope);
+        if (!(cast.operand() instanceof ArrayConstructor(List<ExpressionSyntax> elements)) || !type.isArray()) {
+            return casts.bindCast(bind(cast.operand()), type);
+        }
+        return elements.isEmpty()
+                ? new Literal("{}", type)
+                : ArrayExpressions.createArray(elements.stream()
+                        .map(element -> casts.bindCast(bind(element), type.getElementType()))
                         .toList());
+    }
+
+    /** Returns {@code (SELECT coalesce(array_agg(element), '{}') FROM (query) elements (element))}. */
+    private static ExpressionSyntax aggregateRows(QuerySyntax query) {
+        ExpressionSyntax array = FunctionCall.of(
+                "coalesce",
+                List.of(
+                        FunctionCall.of("array_agg", List.of(new ColumnName(null, "element"))),
+                        new StringConstant("{}")));
+        TableSyntax rows = new AliasedTable(new DerivedTable(query, false), "elements", List.of("element"));
+        return new ScalarSubquery(SelectSyntax.of(array, List.of(rows)));
     }
 
     private Expression bindCase(CaseSyntax syntax) {
@@ -218,21 +269,20 @@ final class ExpressionBinder {
     }
 
     private Expression bindScalarFunction(String name, List<Expression> arguments) {
-        if (name.equals("current_setting")
-                && arguments.size() == 1
-                && arguments.getFirst() instanceof Literal(String setting, DataType _)
-                && Ascii.equalsIgnoreCase(setting, "timezone")
-                && !scope.context().defersZone()) {
-            return new Literal(scope.context().getZone().name(), DataType.TEXT);
-        }
-        Optional<Expression> serverConstant =
-                SystemViews.findFunctionValue(name).filter(_ -> arguments.isEmpty());
-        if (serverConstant.isPresent()) {
-            return serverConstant.get();
+        Expression call = ArrayExpressions.findCall(name, arguments);
+        call = call != null ? call : new SystemCallBinder(scope).findCall(name, arguments);
+        if (call != null) {
+            return call;
         }
         DataType clockType = arguments.isEmpty() ? CLOCK_FUNCTION_TYPES.get(name) : null;
         return clockType == null
-                ? Calls.bindFunction(name, arguments)
+                ? Calls.bindFunction(
+                        name,
+                        CONCATENATIONS.contains(name)
+                                ? arguments.stream()
+                                        .map(new SystemCallBinder(scope)::formatOidAlias)
+                                        .toList()
+                                : arguments)
                 : Coercions.coerce(new Now(), clockType, CoercionContext.EXPLICIT);
     }
 }

@@ -63,12 +63,7 @@ final class FromBinder {
                                 derived.query(), derived.lateral() ? scope.withNamespace(lateralNames) : scope),
                         List.of());
             case TableFunction function ->
-                createItem(
-                        function.name(),
-                        BoundQuery.of(
-                                SeriesBinder.bindSeries(function, scope.withNamespace(lateralNames)),
-                                List.of(function.name())),
-                        List.of());
+                createItem(function.name(), bindFunction(function, scope.withNamespace(lateralNames)), List.of());
             case AliasedTable aliased -> applyAlias(bindTable(aliased.table(), lateralNames), aliased);
             case JoinedTable join -> {
                 FromItem left = bindTable(join.left(), lateralNames);
@@ -76,6 +71,15 @@ final class FromBinder {
                 yield new JoinBinder(scope, left, right).bindJoin(join);
             }
         });
+    }
+
+    private static BoundQuery bindFunction(TableFunction function, Scope scope) {
+        if (SetReturningCalls.isSetReturning(
+                function.name(), function.arguments().size())) {
+            return SetReturningCalls.bindTable(function, scope);
+        }
+        BoundQuery view = function.arguments().isEmpty() ? scope.context().referenceSystemView(function.name()) : null;
+        return view != null ? view : BoundQuery.of(SeriesBinder.bindSeries(function, scope), List.of(function.name()));
     }
 
     private FromItem bindNamedTable(NamedTable table) {
@@ -114,7 +118,9 @@ final class FromBinder {
                     .createVariable(
                             new VariableDefinition.InputColumn(scope.level(), column.name(), keyVariables),
                             column.type()));
-            columns.add(new NamedValue(column.name(), variables.getLast()));
+            if (!column.isDropped()) {
+                columns.add(new NamedValue(column.name(), variables.getLast()));
+            }
         }
         primaryKey.forEach(index -> keyVariables.add(variables.get(index)));
         for (Expression hidden :

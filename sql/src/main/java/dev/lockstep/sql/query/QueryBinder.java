@@ -58,8 +58,8 @@ public final class QueryBinder {
 
     private static BoundQuery bindSorted(QuerySyntax query, List<SortItem> ordering, Scope scope) {
         return scope.context().bindNested(() -> switch (query) {
-            case SelectSyntax select -> new SelectBinder(select, scope).bind(ordering);
-            case WithQuery with -> bindSorted(with.body(), ordering, bindCommonTables(with.tables(), scope));
+            case SelectSyntax select -> SetReturningCalls.bindSelect(select, ordering, scope);
+            case WithQuery with -> bindSorted(with.body(), ordering, bindCommonTables(with, scope));
             case ValuesSyntax values -> sortOutput(ValuesBinder.bindValues(values, scope), ordering, scope);
             case SetOperation operation -> sortOutput(bindSetOperations(operation, scope), ordering, scope);
             case OrderedQuery ordered ->
@@ -70,11 +70,13 @@ public final class QueryBinder {
         });
     }
 
-    private static Scope bindCommonTables(List<CommonTable> tables, Scope enclosingScope) {
+    private static Scope bindCommonTables(WithQuery with, Scope enclosingScope) {
         Map<String, BoundQuery> boundTables = new HashMap<>();
         Scope scope = enclosingScope.withCommonTables(boundTables);
-        for (CommonTable table : tables) {
-            BoundQuery query = bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
+        for (CommonTable table : with.tables()) {
+            BoundQuery query = with.isRecursive()
+                    ? RecursiveTables.bindTable(table, scope)
+                    : bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
             if (boundTables.put(table.name(), query) != null) {
                 throw LockstepException.format(
                         ErrorCode.DUPLICATE_OBJECT, "WITH query name \"%s\" specified more than once", table.name());

@@ -1,12 +1,18 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Failure;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.sql.query.Namespace.NamedValue;
@@ -66,12 +72,18 @@ public final class RowExpressionBinder {
         }
     }
 
-    /** Evaluates an optional logical timestamp. */
+    /** Evaluates an optional logical timestamp: a number of milliseconds, or a constant time, which is rounded down to one. */
     public @Nullable Long evaluateTimestamp(@Nullable ExpressionSyntax syntax, String clauseName) {
         if (syntax == null) {
             return null;
         }
-        Long timestamp = scope.context().evaluateBigint(scope.bind(syntax), clauseName);
+        Expression value = scope.bind(syntax);
+        boolean isTime = value.type().kind() == TypeKind.UNKNOWN
+                ? value instanceof Literal(String text, DataType _) && Longs.tryParse(text.strip()) == null
+                : Coercions.canCoerce(value.type(), DataType.TIMESTAMPTZ, CoercionContext.IMPLICIT);
+        Long timestamp = isTime
+                ? evaluateEpochMillis(value, clauseName)
+                : scope.context().evaluateBigint(value, clauseName);
         if (timestamp == null || timestamp < 0) {
             throw LockstepException.format(
                     ErrorCode.INVALID_PARAMETER_VALUE,
@@ -80,5 +92,14 @@ public final class RowExpressionBinder {
                     timestamp);
         }
         return timestamp;
+    }
+
+    private @Nullable Long evaluateEpochMillis(Expression time, String clauseName) {
+        Expression seconds = Calls.bind(
+                ScalarFunction.EXTRACT,
+                new Literal("epoch", DataType.TEXT),
+                Coercions.coerce(time, DataType.TIMESTAMPTZ, CoercionContext.IMPLICIT));
+        Expression millis = Calls.bindOperator("*", List.of(seconds, new Literal(1000L, DataType.INTEGER)));
+        return scope.context().evaluateBigint(Calls.bind(ScalarFunction.FLOOR, millis), clauseName);
     }
 }

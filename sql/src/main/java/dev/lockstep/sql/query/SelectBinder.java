@@ -84,6 +84,13 @@ final class SelectBinder {
         return projectColumns(selectList, columns, ordering, distinctKeys);
     }
 
+    /** Returns whether the bound SELECT has groups or windows. */
+    boolean combinesRows() {
+        return select.grouping() != null
+                || !level.getAggregates().isEmpty()
+                || !level.getWindows().isEmpty();
+    }
+
     /** Returns the output values, followed by the other values that sorting and DISTINCT ON need. */
     private List<Expression> listColumns(SelectList selectList, List<SortKey> ordering, List<Expression> distinctKeys) {
         List<Expression> columns = new ArrayList<>(selectList.getValues());

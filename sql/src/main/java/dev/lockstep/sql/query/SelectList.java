@@ -10,6 +10,8 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.query.Namespace.NamedValue;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArraySubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.CaseSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
@@ -20,6 +22,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Subscript;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
@@ -57,7 +60,7 @@ final class SelectList {
                         all.qualifier() == null ? scope.namespace().columns() : scope.getTableColumns(all.qualifier()));
                 SqlLimits.checkColumnCount(columns.size());
             } else {
-                Expression value = scope.bind(item.expression());
+                Expression value = new SystemCallBinder(scope).formatOidAlias(scope.bind(item.expression()));
                 columns.add(new NamedValue(getName(item), value));
             }
         }
@@ -81,7 +84,8 @@ final class SelectList {
 
     List<SortKey> bindOrdering(List<SortItem> items) {
         return items.stream()
-                .map(item -> new SortKey(bindSortKey(item.expression()), item.descending(), item.nullsFirst()))
+                .map(item -> new SortKey(
+                        Coercions.checkOrdered(bindSortKey(item.expression())), item.descending(), item.nullsFirst()))
                 .toList();
     }
 
@@ -133,13 +137,13 @@ final class SelectList {
         };
     }
 
-    private static String getName(SelectItem item) {
+    static String getName(SelectItem item) {
         String name = item.alias() != null ? item.alias() : findName(item.expression());
         if (name != null) {
             return name;
         }
         return switch (item.expression()) {
-            case TypeCast cast -> cast.type().name();
+            case TypeCast cast -> cast.type().getElementName();
             case CaseSyntax _ -> "case";
             default -> DEFAULT_NAME;
         };
@@ -152,6 +156,8 @@ final class SelectList {
             case FunctionCall call -> call.name();
             case TypeCast cast -> findName(cast.operand());
             case CaseSyntax caseSyntax -> findName(caseSyntax.otherwise());
+            case Subscript subscript -> findName(subscript.array());
+            case ArrayConstructor _, ArraySubquery _ -> "array";
             case ExistsTest _ -> "exists";
             case ScalarSubquery subquery -> getFirstColumnName(subquery.query());
             default -> null;

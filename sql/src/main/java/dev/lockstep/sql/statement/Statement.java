@@ -54,6 +54,13 @@ public sealed interface Statement {
             List<List<Expression>> rows,
             @Nullable ConflictAction onConflict) implements Statement {}
 
+    /** Like {@link Insert}, for the rows of a query. */
+    record InsertQuery(
+            CatalogTable table, Select query, @Nullable ConflictAction onConflict) implements Statement {}
+
+    /** Creates a table and fills it, in one transaction. */
+    record CreateTableAs(ChangeCatalog creation, InsertQuery insert) implements Statement {}
+
     /**
      * The primary keys that a predicate names. No row with another key satisfies it.
      *
@@ -91,7 +98,9 @@ public sealed interface Statement {
             List<SubscribedView> views,
             @Nullable Long afterTimestamp,
             long minIntervalMillis,
-            boolean isCursorResumable)
+            boolean isCursorResumable,
+            boolean hasFingerprints,
+            long afterFingerprint)
             implements Statement {}
 
     /** A cursor over a {@link Select} or a {@link Subscribe}. */
@@ -127,6 +136,15 @@ public sealed interface Statement {
     record Commit() implements Statement {}
 
     record Rollback() implements Statement {}
+
+    record CreateSavepoint(String name) implements Statement {}
+
+    record ReleaseSavepoint(String name) implements Statement {}
+
+    record RollbackToSavepoint(String name) implements Statement {}
+
+    /** {@code UNLISTEN *}, with which connection pools reset a session. */
+    record Unlisten() implements Statement {}
 
     /** SET, or RESET if {@code value} is null. {@code name} is in lower case, and is {@code all} for RESET ALL. */
     record SetVariable(String name, @Nullable String value, boolean isLocal) implements Statement {}

@@ -42,7 +42,7 @@ public sealed interface StatementSyntax {
     record InsertSyntax(
             TargetTable table,
             List<String> columnNames,
-            @Nullable QuerySyntax source,
+            @Nullable QueryStatement source,
             @Nullable ConflictSyntax conflict)
             implements StatementSyntax {}
 
@@ -94,6 +94,15 @@ public sealed interface StatementSyntax {
             Map<String, String> options)
             implements SchemaChange {}
 
+    record CreateTableAs(
+            String name,
+            boolean ifNotExists,
+            List<String> columnNames,
+            Map<String, String> options,
+            QueryStatement source,
+            boolean withData)
+            implements SchemaChange {}
+
     record CreateView(
             String name,
             boolean materialized,
@@ -104,6 +113,20 @@ public sealed interface StatementSyntax {
             QuerySyntax query,
             String queryText)
             implements SchemaChange {}
+
+    /** ALTER of the name or the columns of a table or view. */
+    record AlterRelation(ObjectKind kind, String name, boolean ifExists, List<AlterAction> actions)
+            implements SchemaChange {}
+
+    sealed interface AlterAction {}
+
+    record AddColumn(ColumnSyntax column, boolean ifNotExists) implements AlterAction {}
+
+    record DropColumn(String name, boolean ifExists, boolean cascade) implements AlterAction {}
+
+    record RenameColumn(String name, String newName) implements AlterAction {}
+
+    record RenameRelation(String newName) implements AlterAction {}
 
     /** ALTER ... SET (options) or RESET (resetNames). */
     record AlterOptions(ObjectKind kind, String name, Map<String, String> options, List<String> resetNames)

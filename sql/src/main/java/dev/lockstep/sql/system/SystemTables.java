@@ -1,18 +1,21 @@
 package dev.lockstep.sql.system;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ExpressionFormatter;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.query.BoundQuery;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +50,16 @@ final class SystemTables {
                     "definition",
                     DataType.TEXT,
                     relation -> relation instanceof CatalogView view ? view.queryText() : null),
-            new Field<>("primary_key", DataType.TEXT, SystemTables::formatPrimaryKey));
+            new Field<>("primary_key", DataType.TEXT, SystemTables::formatPrimaryKey),
+            new Field<>(
+                    "key_ordinals",
+                    DataType.arrayOf(DataType.SMALLINT),
+                    relation ->
+                            formatArray(getPrimaryKey(relation).stream().map(index -> Integer.toString(index + 1)))),
+            new Field<>(
+                    "column_count",
+                    DataType.INTEGER,
+                    relation -> relation.columns().size()));
 
     private static final List<Field<Attribute>> COLUMN_FIELDS = List.of(
             new Field<>("relation_oid", DataType.INTEGER, attribute -> getOid(attribute.relation())),
@@ -82,21 +94,40 @@ final class SystemTables {
 
     private static final List<Field<PostgresType>> TYPE_FIELDS = List.of(
             new Field<>("oid", DataType.INTEGER, PostgresType::getOid),
-            new Field<>("name", DataType.TEXT, type -> Ascii.toLowerCase(type.name())),
-            new Field<>("size_bytes", DataType.INTEGER, PostgresType::getSizeBytes));
+            new Field<>("name", DataType.TEXT, PostgresType::getCatalogName),
+            new Field<>("size_bytes", DataType.INTEGER, PostgresType::getSizeBytes),
+            new Field<>("sql_name", DataType.TEXT, PostgresType::getSqlName),
+            new Field<>(
+                    "element_oid",
+                    DataType.INTEGER,
+                    type -> type.getDataType().isArray()
+                            ? PostgresType.forDataType(type.getDataType().getElementType())
+                                    .getOid()
+                            : 0),
+            new Field<>("array_oid", DataType.INTEGER, PostgresType::getArrayOid));
 
     private SystemTables() {}
 
     static @Nullable BoundQuery findTable(String name, Catalog catalog) {
         return switch (name) {
-            case "lockstep.relations" -> createTable(RELATION_FIELDS, catalog.getRelations().stream());
+            case "lockstep.relations" ->
+                createTable(
+                        Plans.concatenate(
+                                RELATION_FIELDS,
+                                List.of(new Field<>(
+                                        "grants",
+                                        DataType.arrayOf(DataType.TEXT),
+                                        relation -> formatGrants(relation, catalog)))),
+                        catalog.getRelations().stream());
             case "lockstep.columns" ->
                 createTable(
                         COLUMN_FIELDS,
                         catalog.getRelations().stream()
                                 .flatMap(relation -> IntStream.range(
                                                 0, relation.columns().size())
-                                        .mapToObj(index -> new Attribute(relation, index))));
+                                        .mapToObj(index -> new Attribute(relation, index))
+                                        .filter(attribute ->
+                                                !attribute.getColumn().isDropped())));
             case "lockstep.users" -> createTable(USER_FIELDS, catalog.getUsers().stream());
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;
@@ -134,6 +165,24 @@ final class SystemTables {
         return Strings.emptyToNull(getPrimaryKey(relation).stream()
                 .map(index -> relation.columns().get(index).name())
                 .collect(Collectors.joining(", ")));
+    }
+
+    /** Returns PostgreSQL's {@code relacl}. */
+    private static @Nullable String formatGrants(CatalogRelation relation, Catalog catalog) {
+        return formatArray(catalog.getUsers().stream()
+                .filter(user -> !user.superuser())
+                .flatMap(user -> {
+                    boolean canRead = user.hasGrant(new Grant(Privilege.READ, relation.id()));
+                    boolean canWrite = user.hasGrant(new Grant(Privilege.WRITE, relation.id()));
+                    String letters = (canWrite ? "a" : "") + (canRead ? "r" : "") + (canWrite ? "wdD" : "");
+                    return letters.isEmpty() ? Stream.empty() : Stream.of(user.name() + "=" + letters + "/lockstep");
+                }));
+    }
+
+    /** Returns null for no elements. */
+    private static @Nullable String formatArray(Stream<String> elements) {
+        String text = elements.map(ArrayText::quoteElement).collect(Collectors.joining(","));
+        return text.isEmpty() ? null : "{" + text + "}";
     }
 
     private static @Nullable String formatDefault(Attribute attribute) {

@@ -13,6 +13,7 @@ import dev.lockstep.plan.logical.LogicalPlan.Join;
 import dev.lockstep.plan.logical.LogicalPlan.TableScan;
 import dev.lockstep.sql.TestCatalog;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.KeySelection;
 import dev.lockstep.sql.statement.StatementDescription;
@@ -52,7 +53,7 @@ class BinderTest {
             INSERT INTO accounts VALUES (1, 'too long', 0) => STRING_TOO_LONG
             INSERT INTO accounts VALUES (1, 'a', 1e10) => NUMERIC_OUT_OF_RANGE
             INSERT INTO accounts (id, id) VALUES (1, 1) => DUPLICATE_COLUMN
-            INSERT INTO accounts SELECT * FROM accounts => FEATURE_NOT_SUPPORTED
+            INSERT INTO accounts SELECT *, 1 FROM accounts => SYNTAX_ERROR
             INSERT INTO accounts VALUES (1) ON CONFLICT (owner) DO NOTHING => INVALID_COLUMN_REFERENCE
             UPDATE accounts SET id = id + 1 => FEATURE_NOT_SUPPORTED
             DELETE FROM accounts WHERE id IN (SELECT 1) => FEATURE_NOT_SUPPORTED
@@ -79,8 +80,8 @@ class BinderTest {
             SELECT 1 FROM accounts WHERE EXISTS (SELECT 1 FROM postings WHERE booked_at > $1) => TIMESTAMP
             """)
     void infersParameterTypes(String text, String expectedKinds) {
-        StatementDescription description =
-                Binder.describe(catalog.getCatalog(), SqlParser.parse(text).getFirst(), List.of());
+        StatementDescription description = Binder.describe(
+                catalog.getCatalog(), SqlParser.parse(text).getFirst(), List.of(), SessionVariables.NONE);
         assertThat(description.parameterTypes())
                 .extracting(type -> type.kind().name())
                 .containsExactly(expectedKinds.split(" "));

@@ -44,17 +44,17 @@ class SqlParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
-            WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
             SELECT * FROM t FOR UPDATE => FOR UPDATE
-            SELECT ARRAY[1] => ARRAY
+            SELECT ARRAY[[1]] => multidimensional
             SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a) => WITHIN GROUP
             SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES) => EXCLUDE
             CREATE UNIQUE INDEX i ON t (a) => CREATE UNIQUE INDEX
             CREATE TABLE t (a int REFERENCES u) => FOREIGN KEY
-            ALTER TABLE t ADD b int => ALTER TABLE ... ADD
+            ALTER TABLE t ALTER b TYPE int => ALTER TABLE ... ALTER
+            ALTER TABLE t ADD b int PRIMARY KEY => adding a primary key
             DELETE FROM t RETURNING a => RETURNING
             COPY t FROM 'rows.csv' => file
-            SAVEPOINT s => SAVEPOINT
+            LISTEN s => LISTEN
             """)
     void namesUnsupportedConstruct(String text, String construct) {
         LockstepException failure = assertThrows(LockstepException.class, () -> SqlParser.parse(text));

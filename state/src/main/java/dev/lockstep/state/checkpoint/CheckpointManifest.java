@@ -7,20 +7,39 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.TableLayout;
-import java.util.ArrayList;
+import dev.lockstep.state.run.RunPart;
+import dev.lockstep.state.run.RunSet;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's complete state at a timestamp, as references to stored parts, some of them written by earlier
  * checkpoints. The encoding is a version, the fields in order and a CRC-32C.
  *
  * @param rowParts the last full checkpoint of the small tables and the increments since, in the order they are applied
+ * @param droppedParts those of dropped chunk logs that a running replica can still read at earlier timestamps
  * @param metadata the owner's own state, such as the catalog
  */
 public record CheckpointManifest(
-        long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
-    static final int FORMAT_VERSION = 3;
+        long timestamp,
+        ShardRange range,
+        List<Table> tables,
+        List<Part> rowParts,
+        List<Log> logs,
+        List<Part> droppedParts,
+        byte[] metadata) {
+    static final int FORMAT_VERSION = 5;
+
+    /** The format of release 0.1.0, which lacks group counts, the runs of delta tables, the row counts of chunk runs and the dropped parts. */
+    private static final int MIN_FORMAT_VERSION = 3;
+
+    /** The first format that stores {@link Table#groupCount}. */
+    private static final int GROUP_COUNT_VERSION = 5;
 
     /**
      * Stored bytes.
@@ -34,14 +53,19 @@ public record CheckpointManifest(
             return bytes.length == sizeBytes && Hashing.computeChecksum(bytes, 0, bytes.length) == checksum;
         }
 
-        private void writeTo(ByteWriter writer) {
+        /** Returns a value that is equal for all references to this part. */
+        public ByteBuffer getKey() {
+            return ByteBuffer.wrap(locator);
+        }
+
+        public void writeTo(ByteWriter writer) {
             writer.writeBytes(locator)
                     .writeVarint(timestamp)
                     .writeVarint(sizeBytes)
                     .writeInt(checksum);
         }
 
-        private static Part readFrom(ByteReader reader) {
+        public static Part readFrom(ByteReader reader) {
             return new Part(reader.readBytes(), reader.readVarint(), reader.readVarintAsInt(), reader.readInt());
         }
     }
@@ -51,6 +75,7 @@ public record CheckpointManifest(
      *
      * @param storedRowCount the rows in its blocks that are not obsolete, superseded ones included
      * @param parts the chain of a large table, in the order it is applied; empty if the table is in the shared parts
+     * @param runs all rows of an offloaded delta table, which then has no chain
      */
     public record Table(
             String name,
@@ -58,23 +83,30 @@ public record CheckpointManifest(
             boolean isDeltaTable,
             long fullTimestamp,
             int rowCount,
+            int groupCount,
             long storedRowCount,
-            List<Part> parts) {
+            List<Part> parts,
+            @Nullable RunSet runs) {
         private void writeTo(ByteWriter writer) {
             layout.writeTo(writer.writeString(name));
             writer.writeBoolean(isDeltaTable).writeVarint(fullTimestamp).writeVarint(rowCount);
-            writer.writeVarint(storedRowCount).writeList(parts, Part::writeTo);
+            writer.writeVarint(groupCount)
+                    .writeVarint(storedRowCount)
+                    .writeList(parts, Part::writeTo)
+                    .writeNullable(runs, RunSet::writeTo);
         }
 
-        private static Table readFrom(ByteReader reader) {
+        private static Table readFrom(ByteReader reader, int version) {
             return new Table(
                     reader.readString(),
                     TableLayout.readFrom(reader),
                     reader.readBoolean(),
                     reader.readVarint(),
                     reader.readVarintAsInt(),
+                    version < GROUP_COUNT_VERSION ? 0 : reader.readVarintAsInt(),
                     reader.readVarint(),
-                    reader.readList(Part::readFrom));
+                    reader.readList(Part::readFrom),
+                    version == MIN_FORMAT_VERSION ? null : reader.readNullable(RunSet::readFrom));
         }
     }
 
@@ -87,9 +119,12 @@ public record CheckpointManifest(
                     .writeList(runs, ChunkRun::writeTo);
         }
 
-        private static Log readFrom(ByteReader reader) {
+        private static Log readFrom(ByteReader reader, int version) {
             return new Log(
-                    reader.readString(), reader.readVarint(), reader.readVarint(), reader.readList(ChunkRun::readFrom));
+                    reader.readString(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readList(_ -> ChunkRun.readFrom(reader, version)));
         }
     }
 
@@ -97,24 +132,59 @@ public record CheckpointManifest(
      * The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}, and their least
      * sort key.
      */
-    public record ChunkRun(long fromSequence, long toSequence, long minSortKey, Part part) {
+    public record ChunkRun(long fromSequence, long toSequence, long minSortKey, long rowCount, Part part) {
+        public static final long UNKNOWN_ROW_COUNT = 0;
+
         private void writeTo(ByteWriter writer) {
-            part.writeTo(
-                    writer.writeVarint(fromSequence).writeVarint(toSequence).writeSignedVarint(minSortKey));
+            part.writeTo(writer.writeVarint(fromSequence)
+                    .writeVarint(toSequence)
+                    .writeSignedVarint(minSortKey)
+                    .writeVarint(rowCount));
         }
 
-        private static ChunkRun readFrom(ByteReader reader) {
+        private static ChunkRun readFrom(ByteReader reader, int version) {
             return new ChunkRun(
-                    reader.readVarint(), reader.readVarint(), reader.readSignedVarint(), Part.readFrom(reader));
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readSignedVarint(),
+                    version == MIN_FORMAT_VERSION ? UNKNOWN_ROW_COUNT : reader.readVarint(),
+                    Part.readFrom(reader));
         }
     }
 
-    /** Returns every part that a restore needs, and that must therefore be kept. */
+    /** Returns every part that the checkpoint refers to, and that must therefore be kept. */
     public List<Part> getParts() {
-        List<Part> parts = new ArrayList<>(rowParts);
-        tables.forEach(table -> parts.addAll(table.parts()));
-        logs.forEach(log -> log.runs().forEach(run -> parts.add(run.part())));
-        return parts;
+        return Stream.of(listChainParts(), listRunParts(), listChunkParts(), droppedParts)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Returns the {@linkplain Part#getKey keys} of all parts. */
+    public Set<ByteBuffer> collectPartKeys() {
+        return getParts().stream().map(Part::getKey).collect(Collectors.toSet());
+    }
+
+    /** Returns the parts of the tables that a restore loads. */
+    public List<Part> listChainParts() {
+        return Stream.concat(rowParts.stream(), tables.stream().flatMap(table -> table.parts().stream()))
+                .toList();
+    }
+
+    /** Returns the parts of the offloaded delta tables, from which lookups read single blocks. */
+    public List<Part> listRunParts() {
+        return tables.stream()
+                .flatMap(table -> Objects.requireNonNullElse(table.runs(), RunSet.EMPTY).listRuns().stream())
+                .flatMap(run -> run.parts().stream())
+                .map(RunPart::part)
+                .toList();
+    }
+
+    /** Returns the parts of the chunk logs. */
+    public List<Part> listChunkParts() {
+        return logs.stream()
+                .flatMap(log -> log.runs().stream())
+                .map(ChunkRun::part)
+                .toList();
     }
 
     /** Returns a manifest that restores only the tables and logs in {@code names}. */
@@ -129,6 +199,7 @@ public record CheckpointManifest(
                 selectedTables,
                 selectedTables.isEmpty() ? List.of() : rowParts,
                 selectedLogs,
+                List.of(),
                 metadata);
     }
 
@@ -138,7 +209,7 @@ public record CheckpointManifest(
         writer.writeList(tables, Table::writeTo)
                 .writeList(rowParts, Part::writeTo)
                 .writeList(logs, Log::writeTo);
-        writer.writeBytes(metadata);
+        writer.writeList(droppedParts, Part::writeTo).writeBytes(metadata);
         return writer.writeInt(Hashing.computeChecksum(writer.getArray(), 0, writer.getSize()))
                 .toByteArray();
     }
@@ -151,13 +222,14 @@ public record CheckpointManifest(
                     ErrorCode.DATA_CORRUPTED, "checkpoint manifest of sizeBytes=%d has a wrong checksum", bytes.length);
         }
         ByteReader reader = new ByteReader(bytes, 0, length);
-        reader.checkVersion("checkpoint manifest", FORMAT_VERSION);
+        int version = reader.readVersion("checkpoint manifest", MIN_FORMAT_VERSION, FORMAT_VERSION);
         return new CheckpointManifest(
                 reader.readVarint(),
                 new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
-                reader.readList(Table::readFrom),
+                reader.readList(_ -> Table.readFrom(reader, version)),
                 reader.readList(Part::readFrom),
-                reader.readList(Log::readFrom),
+                reader.readList(_ -> Log.readFrom(reader, version)),
+                version == MIN_FORMAT_VERSION ? List.of() : reader.readList(Part::readFrom),
                 reader.readBytes());
     }
 }

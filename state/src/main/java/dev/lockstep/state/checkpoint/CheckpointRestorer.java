@@ -3,32 +3,35 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
-import dev.lockstep.state.chunk.Chunk;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
 import dev.lockstep.state.chunk.ChunkLog;
-import dev.lockstep.state.chunk.MissingChunks;
+import dev.lockstep.state.chunk.ChunkPart;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Fills an empty store with one shard's share of a checkpoint that was written by any number of shards. Each shard
  * restores on its own thread: fetch {@link #getParts} and pass their bytes to {@link #acceptPart} in that order.
  *
- * <p>Steps rarely read old chunks, so large chunk logs are left for {@link #getDeferredParts}, which load while steps
- * run. The time to the first step then depends on the keyed state alone. A rescaled checkpoint defers nothing.
+ * <p>Offloaded chunk logs and delta tables are restored by reference, so the time does not depend on their history.
  */
 public final class CheckpointRestorer {
-    private static final long MIN_DEFERRED_LOG_BYTES = 4 << 20;
 
     private final StateStore store;
     private final ShardRange range;
     private final List<CheckpointManifest> sources;
-    private final PartQueue requiredParts = new PartQueue();
-    private final PartQueue deferredParts = new PartQueue();
+    private final List<Part> parts = new ArrayList<>();
+    private final Queue<Consumer<ByteReader>> loaders = new ArrayDeque<>();
 
     /**
      * Creates the checkpoint's tables and logs in {@code store}.
@@ -57,24 +60,25 @@ public final class CheckpointRestorer {
         return !sources.getFirst().range().equals(range);
     }
 
+    /** Returns the parts to load, in which one may occur several times. */
     public List<Part> getParts() {
-        return requiredParts.getParts();
+        return List.copyOf(parts);
     }
 
     /** Returns whether steps can run. */
     public boolean isComplete() {
-        return requiredParts.isComplete();
+        return loaders.isEmpty();
     }
 
-    /** See {@link PartQueue#acceptPart}. */
+    /** Loads the next part. If the bytes are not that part's, it throws DATA_CORRUPTED and changes nothing. */
     public void acceptPart(byte[] bytes) {
-        requiredParts.acceptPart(bytes);
+        int index = parts.size() - loaders.size();
+        if (!parts.get(index).matches(bytes)) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED, "checkpoint part index=%d has a wrong size or checksum", index);
+        }
+        loaders.remove().accept(new ByteReader(bytes));
         finishIfComplete();
-    }
-
-    /** Returns the parts of the {@link MissingChunks}, which may be loaded at any time. */
-    public PartQueue getDeferredParts() {
-        return deferredParts;
     }
 
     private void checkSources() {
@@ -96,11 +100,10 @@ public final class CheckpointRestorer {
 
     private void planSource(CheckpointManifest source) {
         RowLoader rowLoader = new RowLoader(store, range, source, source.equals(sources.getFirst()));
-        List<Part> parts = new ArrayList<>(source.rowParts());
-        source.tables().stream().filter(rowLoader::isLoaded).forEach(table -> parts.addAll(table.parts()));
-        for (Part part : parts) {
-            requiredParts.add(part, reader -> rowLoader.loadPart(reader, part.timestamp()));
-        }
+        source.rowParts()
+                .forEach(part ->
+                        addPart(part, reader -> rowLoader.loadPart(reader, part.timestamp(), RowLoader.ONLY_PASS)));
+        source.tables().stream().filter(rowLoader::isLoaded).forEach(table -> planTable(table, rowLoader));
         for (CheckpointManifest.Log log : source.logs()) {
             if (isRescaled()) {
                 planRescaledLog(log, source.range());
@@ -110,48 +113,43 @@ public final class CheckpointRestorer {
         }
     }
 
+    private void planTable(Table table, RowLoader rowLoader) {
+        int passCount = rowLoader.countPasses(table);
+        for (int index = 0; index < passCount; index++) {
+            ShardRange pass = new ShardRange(index, passCount);
+            table.parts().forEach(part -> addPart(part, reader -> rowLoader.loadPart(reader, part.timestamp(), pass)));
+        }
+    }
+
     private void planLog(CheckpointManifest.Log source) {
         ChunkLog log = store.openLog(source.name());
-        List<ChunkRun> runs = source.runs();
-        long sizeBytes = runs.stream().mapToLong(run -> run.part().sizeBytes()).sum();
-        long limit = source.sequenceLimit();
-        MissingChunks[] missingByRun = new MissingChunks[runs.size() + 1];
-        missingByRun[runs.size()] = new MissingChunks(limit, limit, Long.MAX_VALUE);
-        for (int index = runs.size() - 1; index >= 0; index--) {
-            long minSortKey = Math.min(runs.get(index).minSortKey(), missingByRun[index + 1].minSortKey());
-            missingByRun[index] = new MissingChunks(runs.get(index).fromSequence(), limit, minSortKey);
-        }
-        log.beginRestore(missingByRun[0], source.rowCount());
-        for (int index = 0; index < runs.size(); index++) {
-            MissingChunks remaining = missingByRun[index + 1];
-            (sizeBytes < MIN_DEFERRED_LOG_BYTES ? requiredParts : deferredParts)
-                    .add(runs.get(index).part(), reader -> {
-                        readChunks(reader, (chunk, sequence) -> log.restoreChunk(sequence, chunk));
-                        log.setMissingChunks(remaining);
-                    });
+        if (!log.restoreRuns(source)) {
+            source.runs().forEach(run -> addPart(run.part(), reader -> log.loadRun(run, new ChunkPart(reader))));
         }
     }
 
-    /** Chunks have no key, so they are dealt over the shards that overlap their source. */
+    /** Chunks have no key, so they are distributed over the shards that overlap their source: by runs if there are several. */
     private void planRescaledLog(CheckpointManifest.Log source, ShardRange sourceRange) {
         ChunkLog log = store.openLog(source.name());
+        long sizeBytes =
+                source.runs().stream().mapToLong(run -> run.part().sizeBytes()).sum();
+        boolean isByReference = sizeBytes >= store.getPartSource().getMinOffloadBytes();
         for (ChunkRun run : source.runs()) {
-            requiredParts.add(
-                    run.part(),
-                    reader -> readChunks(reader, (chunk, sequence) -> {
-                        if (range.contains(sourceRange.scatter(sequence))) {
-                            log.append(chunk);
-                        }
-                    }));
+            LongPredicate isOwnChunk = offset -> range.contains(sourceRange.scatter(run.fromSequence() + offset));
+            if (source.runs().size() == 1) {
+                addPart(run.part(), reader -> log.appendChunks(new ChunkPart(reader), isOwnChunk));
+            } else if (isOwnChunk.test(0)) {
+                ChunkRun appended = log.appendRun(run, isByReference);
+                if (!isByReference) {
+                    addPart(run.part(), reader -> log.loadRun(appended, new ChunkPart(reader)));
+                }
+            }
         }
     }
 
-    private static void readChunks(ByteReader reader, ObjLongConsumer<Chunk> consumer) {
-        while (reader.hasRemaining()) {
-            long sequence = reader.readVarint();
-            consumer.accept(
-                    new Chunk(reader.readVarintAsInt(), reader.readSignedVarint(), reader.readBytes()), sequence);
-        }
+    private void addPart(Part part, Consumer<ByteReader> loader) {
+        parts.add(part);
+        loaders.add(loader);
     }
 
     private void finishIfComplete() {
@@ -162,7 +160,7 @@ public final class CheckpointRestorer {
         store.resetHistory(source.timestamp());
         if (!isRescaled()) {
             store.markCheckpoint();
-            store.confirmCheckpoint(source.timestamp());
+            store.confirmCheckpoint(source);
         }
     }
 }

@@ -3,16 +3,24 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.state.DeltaCapture;
+import dev.lockstep.state.RowCapture;
 import dev.lockstep.state.StateCapture;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.StateStore;
-import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.run.RunSetWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #close} to abandon the checkpoint. Either must precede the store's next checkpoint or mark.
  *
  * <p>The content is logical, so the base may have been written by the other replica. The small tables come first, in
- * parts that they share, then the large ones and then the chunk logs.
+ * parts that they share, then the large ones, the offloaded ones and the chunk logs.
  */
 public final class CheckpointWriter implements AutoCloseable {
     private static final int SLICE_BYTES = 64 << 10;
@@ -38,47 +46,72 @@ public final class CheckpointWriter implements AutoCloseable {
     private final StateCapture capture;
     private final PartBuffer buffer;
     private final ChainPolicy policy;
+    private final List<Part> droppedParts;
     private final List<TableWriter> tableWriters = new ArrayList<>();
+    private final List<RunSetWriter> runWriters = new ArrayList<>();
     private final List<LogWriter> logWriters = new ArrayList<>();
+
+    /** What follows the tables' chains. Each writes a slice and returns whether it is complete. */
+    private final Queue<BooleanSupplier> laterWriters = new ArrayDeque<>();
+
     private int tableIndex;
-    private int logIndex;
+
     private int sharedPartCount;
     private boolean isClosed;
 
     /**
      * Starts a checkpoint between steps.
      *
-     * @param base this shard's last complete checkpoint; everything is written again if it is null, or if the store
+     * @param base the last complete checkpoint, after a rescaling any shard's; everything is written again if it is null, or if the store
      *     has not tracked the changes since
      */
     public CheckpointWriter(StateStore store, ShardRange range, @Nullable CheckpointManifest base, byte[] metadata) {
         this.store = store;
         this.range = range;
         this.metadata = metadata;
-        Map<String, List<ChunkRun>> baseRuns = new HashMap<>();
-        boolean isIncremental = base != null && base.range().equals(range) && store.confirmCheckpoint(base.timestamp());
-        if (base != null && isIncremental) {
-            base.logs().forEach(log -> baseRuns.put(log.name(), log.runs()));
-            isIncremental = base.timestamp() < store.getTimestamp();
+        boolean isIncremental = base != null
+                && base.range().equals(range)
+                && store.confirmCheckpoint(base)
+                && base.timestamp() < store.getTimestamp();
+        Set<String> offloadedNames = new HashSet<>(store.listTablesToOffload());
+        if (base != null) {
+            base.tables().stream()
+                    .filter(table -> table.runs() != null)
+                    .forEach(table -> offloadedNames.add(table.name()));
         }
         policy = new ChainPolicy(isIncremental ? base : null);
-        capture = store.beginCapture(policy::needsFullCapture);
+        capture = store.beginCapture(table -> offloadedNames.contains(table.name()) || policy.needsFullCapture(table));
         buffer = new PartBuffer(capture.timestamp());
-        capture.tables().forEach(table -> tableWriters.add(new TableWriter(table, policy, buffer)));
+        // Only the base checkpoint's parts are retained. After a rescaling, other shards' manifests list them.
+        Set<ByteBuffer> basePartKeys = base == null ? Set.of() : base.collectPartKeys();
+        boolean usesBaseRuns = base != null && base.timestamp() == store.getRunTimestamp();
+        Predicate<Part> isRetained = part -> usesBaseRuns || basePartKeys.contains(part.getKey());
+        droppedParts = store.listDroppedParts().stream()
+                .filter(part -> basePartKeys.contains(part.getKey()))
+                .toList();
+        for (RowCapture table : capture.tables()) {
+            if (table instanceof DeltaCapture delta
+                    && offloadedNames.contains(table.getSummary().name())) {
+                RunSetWriter writer = new RunSetWriter(store, delta, isRetained, buffer);
+                runWriters.add(writer);
+                laterWriters.add(writer::writeSlice);
+            } else {
+                tableWriters.add(new TableWriter(table, policy, buffer));
+            }
+        }
         tableWriters.sort(Comparator.comparing(TableWriter::hasOwnChain));
         for (LogCapture log : capture.logs()) {
-            List<ChunkRun> runs = baseRuns.getOrDefault(log.log().getName(), List.of());
-            logWriters.add(new LogWriter(log, runs, capture.timestamp(), buffer));
+            LogWriter writer = new LogWriter(log, isRetained, capture.timestamp(), buffer);
+            logWriters.add(writer);
+            laterWriters.add(writer::writeSlice);
         }
-    }
-
-    /** Returns whether {@link #writeSlice} must wait for the deferred parts of a restore, because the base does not cover them. */
-    public boolean needsDeferredParts() {
-        return logWriters.stream().anyMatch(LogWriter::needsMissingChunks);
+        if (isComplete()) {
+            capture.close();
+        }
     }
 
     public boolean isComplete() {
-        return tableIndex == tableWriters.size() && logIndex == logWriters.size();
+        return tableIndex == tableWriters.size() && laterWriters.isEmpty();
     }
 
     /** Does about half a millisecond of work, and returns the parts, of about 1 MB each, that it completed. */
@@ -89,8 +122,8 @@ public final class CheckpointWriter implements AutoCloseable {
                 capture.timestamp());
         if (tableIndex < tableWriters.size()) {
             writeRowBlocks();
-        } else if (logIndex < logWriters.size() && logWriters.get(logIndex).writeSlice()) {
-            logIndex++;
+        } else if (!laterWriters.isEmpty() && laterWriters.element().getAsBoolean()) {
+            laterWriters.remove();
         }
         if (isComplete()) {
             close();
@@ -111,11 +144,13 @@ public final class CheckpointWriter implements AutoCloseable {
         return new CheckpointManifest(
                 capture.timestamp(),
                 range,
-                tableWriters.stream()
-                        .map(writer -> writer.describe(capture.timestamp(), locators))
+                Stream.concat(
+                                tableWriters.stream().map(writer -> writer.describe(capture.timestamp(), locators)),
+                                runWriters.stream().map(writer -> writer.describeTable(capture.timestamp(), locators)))
                         .toList(),
                 rowParts,
                 logWriters.stream().map(writer -> writer.describe(locators)).toList(),
+                droppedParts,
                 metadata);
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Cuts one checkpoint's bytes into numbered parts, and remembers their sizes and checksums for the manifest. */
-final class PartBuffer {
+public final class PartBuffer {
     /** A part ends with the first block or chunk that reaches this size. */
     static final int TARGET_PART_BYTES = 1 << 20;
 
@@ -21,7 +21,7 @@ final class PartBuffer {
         this.timestamp = timestamp;
     }
 
-    ByteWriter getWriter() {
+    public ByteWriter getWriter() {
         return writer;
     }
 
@@ -29,16 +29,16 @@ final class PartBuffer {
         return writer.getSize() == 0;
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return writer.getSize() >= TARGET_PART_BYTES;
     }
 
-    int getPartCount() {
+    public int getPartCount() {
         return parts.size();
     }
 
     /** Ends the current part, unless it is empty. */
-    void seal() {
+    public void seal() {
         if (!isEmpty()) {
             byte[] bytes = writer.toByteArray();
             writer.clear();
@@ -60,7 +60,12 @@ final class PartBuffer {
                 .toList();
     }
 
-    Part describePart(int partIndex, List<byte[]> locators) {
+    /** Returns a sealed part, which has no locator yet. */
+    public Part getPart(int partIndex) {
+        return parts.get(partIndex);
+    }
+
+    public Part describePart(int partIndex, List<byte[]> locators) {
         Part part = parts.get(partIndex);
         return new Part(locators.get(partIndex), timestamp, part.sizeBytes(), part.checksum());
     }

@@ -2,11 +2,11 @@ package dev.lockstep.state.checkpoint;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowBlock;
@@ -14,6 +14,9 @@ import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
+import dev.lockstep.state.run.HashRange;
+import dev.lockstep.state.run.Run;
+import dev.lockstep.state.run.RunSet;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -21,17 +24,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Applies the row parts of one source shard to the tables of one target shard. */
 final class RowLoader {
+    static final ShardRange ONLY_PASS = new ShardRange(0, 1);
+
     private static final int INDEX_WORDS_PER_ROW = 2;
+
+    /** The rows of one shard's pass take one part in this many of the memory budget. */
+    private static final int PASS_DIVISOR = 64;
+
+    private static final long MIN_PASS_BYTES = 4 << 20;
+    private static final int MAX_PASS_COUNT = 32;
 
     private final StateStore store;
     private final ValuePool pool;
     private final ShardRange range;
     private final int sourceShardCount;
     private final boolean isRescaled;
-    private final ColumnCodec codec = new ColumnCodec();
+    private final BlockCodec codec = new BlockCodec();
     private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
     private final Set<String> reservedTables = new HashSet<>();
@@ -54,7 +66,10 @@ final class RowLoader {
                 case REPLICATED -> isFirstSource;
                 case LOCAL -> range.contains(source.range().scatter(0));
             };
-            if (isLoaded) {
+            RunSet runs = entry.runs();
+            if (isLoaded && runs != null) {
+                restoreRuns(entry, runs, source.range());
+            } else if (isLoaded) {
                 loadedTables.put(entry.name(), entry);
             }
         }
@@ -65,13 +80,26 @@ final class RowLoader {
         }
     }
 
+    private void restoreRuns(Table entry, RunSet runs, ShardRange sourceRange) {
+        DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
+        if (isRescaled && entry.layout().partitioning().kind() == Partitioning.Kind.HASHED) {
+            List<Run> ownRuns = runs.listRuns().stream()
+                    .map(run -> run.selectHashes(sourceRange.getHashes(), range.getHashes()))
+                    .filter(run -> !run.parts().isEmpty())
+                    .toList();
+            table.restoreRuns(new RunSet(ownRuns, List.of()));
+        } else {
+            table.restoreRuns(runs);
+        }
+    }
+
     /** Lets other threads fault all memory in while the parts load. Beyond the budget, a table waits for its first block. */
     private void reserveTables(List<Table> entries) {
         long wordCount = entries.stream()
                 .mapToLong(entry -> (long) scaleRowCount(entry, entry.rowCount())
                         * (entry.layout().getWidth() + INDEX_WORDS_PER_ROW))
                 .sum();
-        if (store.hasMemoryRoom(wordCount * Long.BYTES)) {
+        if (store.hasFreeMemory(wordCount * Long.BYTES)) {
             entries.forEach(this::openRowTable);
         }
     }
@@ -81,7 +109,23 @@ final class RowLoader {
         return loadedTables.containsKey(entry.name());
     }
 
-    void loadPart(ByteReader reader, long partTimestamp) {
+    /**
+     * Returns how often to read a table's chain, each time for a share of its groups. Linking a row touches the others of its group, which
+     * beyond the memory budget would be a random read and write unless they were loaded recently.
+     */
+    int countPasses(Table entry) {
+        long sizeBytes =
+                (long) scaleRowCount(entry, entry.rowCount()) * entry.layout().getWidth() * Long.BYTES;
+        long passBytes =
+                Math.max(MIN_PASS_BYTES, store.getAllocator().getBudget().getLimitBytes() / PASS_DIVISOR);
+        boolean fitsMemory = reservedTables.contains(entry.name());
+        return fitsMemory || entry.layout().groupWidth() <= 0
+                ? 1
+                : Math.clamp(Math.ceilDiv(sizeBytes, passBytes), 1, MAX_PASS_COUNT);
+    }
+
+    /** Loads the rows of a part whose group hash is in {@code pass}. */
+    void loadPart(ByteReader reader, long partTimestamp, ShardRange pass) {
         store.rebalanceMemory();
         while (reader.hasRemaining()) {
             Table entry = loadedTables.get(reader.readString());
@@ -92,7 +136,7 @@ final class RowLoader {
             if (entry.isDeltaTable()) {
                 loadDeltaBlock(entry, block);
             } else {
-                loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp());
+                loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp(), pass);
             }
         }
     }
@@ -104,9 +148,14 @@ final class RowLoader {
         table.appendRows(batch.getColumns(), batch.getRowCount());
     }
 
-    private void loadRowBlock(Table entry, RowBlock block, boolean isFull) {
+    private void loadRowBlock(Table entry, RowBlock block, boolean isFull, ShardRange pass) {
         RowTable table = openRowTable(entry);
         Batch batch = decodeBlock(block, entry.layout());
+        if (!pass.equals(ONLY_PASS)) {
+            // The partitioning hash starts from another seed, and covers only this shard's range.
+            long[] groupWords = batch.getColumn(0);
+            keepRows(batch, row -> pass.contains(Hashing.combine(0, pool.hash(groupWords[row]))));
+        }
         if (rows.length < batch.getRowCount()) {
             rows = new int[2 * batch.getRowCount()];
         }
@@ -130,7 +179,7 @@ final class RowLoader {
     private RowTable openRowTable(Table entry) {
         RowTable table = store.openTable(entry.name(), entry.layout());
         if (reservedTables.add(entry.name())) {
-            table.reserveRows(scaleRowCount(entry, entry.rowCount()));
+            table.reserveRows(scaleRowCount(entry, entry.rowCount()), scaleRowCount(entry, entry.groupCount()));
         }
         return table;
     }
@@ -148,11 +197,12 @@ final class RowLoader {
         batch.ensureCapacity(block.rowCount());
         ByteReader reader = new ByteReader(block.bytes());
         for (long[] words : batch.getColumns()) {
-            codec.decode(reader, words, 0, block.rowCount(), pool);
+            codec.decodeColumn(reader, words, 0, block.rowCount(), pool);
         }
         batch.setRowCount(block.rowCount());
         if (isRescaled && layout.partitioning().kind() == Partitioning.Kind.HASHED) {
-            keepOwnRows(batch, layout.partitioning());
+            HashRange hashes = range.getHashes();
+            keepRows(batch, row -> hashes.containsRow(batch.getColumns(), row, layout.partitioning(), pool));
         }
         return batch;
     }
@@ -182,22 +232,18 @@ final class RowLoader {
         for (int position = layout.keyWidth(); position < columns.length; position++) {
             int column = columns[position];
             long[] words = batch.getColumn(position);
-            for (int index = 0; index < batch.getRowCount(); index++) {
-                long addend = isAdditive ? table.get(rows[index], column) : 0;
-                table.set(rows[index], column, Math.addExact(words[index], addend));
+            for (int index = 0; isAdditive && index < batch.getRowCount(); index++) {
+                words[index] = Math.addExact(words[index], table.get(rows[index], column));
             }
+            table.loadColumn(rows, batch.getRowCount(), column, words);
         }
     }
 
-    private void keepOwnRows(Batch batch, Partitioning partitioning) {
+    private static void keepRows(Batch batch, IntPredicate isKept) {
         int rowCount = batch.getRowCount();
         batch.clear();
         for (int index = 0; index < rowCount; index++) {
-            long hash = Hashing.SEED;
-            for (int column : partitioning.columns()) {
-                hash = Hashing.combine(hash, pool.hash(batch.getWord(column, index)));
-            }
-            if (range.contains(hash)) {
+            if (isKept.test(index)) {
                 batch.appendRow(batch, index, 1);
             }
         }

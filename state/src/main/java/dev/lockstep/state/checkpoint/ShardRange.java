@@ -1,6 +1,7 @@
 package dev.lockstep.state.checkpoint;
 
 import dev.lockstep.core.Hashing;
+import dev.lockstep.state.run.HashRange;
 
 /** The hashes that {@link Hashing#getRangeIndex} maps to shard {@code index} of {@code count}. */
 public record ShardRange(int index, int count) {
@@ -9,8 +10,11 @@ public record ShardRange(int index, int count) {
     }
 
     public boolean overlaps(ShardRange other) {
-        return getFirstPrefix(index) < other.getFirstPrefix(other.index + 1)
-                && other.getFirstPrefix(other.index) < getFirstPrefix(index + 1);
+        return getHashes().intersect(other.getHashes()).getLength() > 0;
+    }
+
+    HashRange getHashes() {
+        return new HashRange(getFirstPrefix(index), getFirstPrefix(index + 1));
     }
 
     /** Maps any number to a hash in this range, uniformly. */

@@ -70,7 +70,9 @@ final class TableWriter {
                 table.isDeltaTable(),
                 base == null ? timestamp : base.fullTimestamp(),
                 table.rowCount(),
+                table.groupCount(),
                 writtenRowCount + (base == null ? 0 : base.storedRowCount()),
-                parts);
+                parts,
+                null);
     }
 }

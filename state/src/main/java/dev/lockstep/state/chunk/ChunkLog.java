@@ -1,44 +1,42 @@
 package dev.lockstep.state.chunk;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.memory.Allocator;
-import dev.lockstep.state.memory.Memory;
-import dev.lockstep.state.memory.MemoryUse;
-import dev.lockstep.state.memory.RangeAllocator;
-import dev.lockstep.state.memory.RegionSet;
-import dev.lockstep.state.memory.Residency;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
- * A mostly append-only sequence of {@link Chunk}s outside the heap. Replicas number the chunks alike. A chunk is
- * replaced as a whole, and its earlier versions stay readable for as long as their timestamps do. A version is stored as
+ * A mostly append-only sequence of {@link Chunk}s. Replicas number the chunks alike. A chunk is replaced as a whole, and its
+ * earlier versions stay readable for as long as their timestamps do.
  *
- * <pre>
- * | first timestamp | address of the previous version, or 0 | sort key | row count | byte count | bytes |
- * </pre>
+ * <p>A large log is offloaded: it keeps in memory only the chunks that have changed since its last complete checkpoint, or that
+ * have earlier versions. A chunk that is neither in memory nor replaced since that checkpoint is read from its runs.
  */
 public final class ChunkLog {
-    private static final int TIMESTAMP_WORD = 0;
-    private static final int PREVIOUS_WORD = 1;
-    private static final int SORT_KEY_WORD = 2;
-    private static final int COUNTS_WORD = 3;
-    private static final long HEADER_BYTES = 4 * Long.BYTES;
+    private static final int MIN_EVICTED_CHUNK_COUNT = 256;
+
+    /** A step examines at least one in this many of the remaining candidates for eviction. */
+    private static final int EVICTION_DIVISOR = 16;
 
     private final String name;
-    private final RegionSet regions;
-    private final RangeAllocator ranges;
-    private final long[] wordBuffer = new long[1];
+    private final ChunkVersions versions;
+    private final ChunkRuns runs;
 
-    /** The newest version of each chunk from {@link #firstSequence} on, or 0 if it has always been empty. */
-    private final LongArrayList addresses = new LongArrayList();
+    /** By sequence number, the newest version of each chunk in memory. */
+    private final Long2LongMap addresses = new Long2LongLinkedOpenHashMap();
 
     private final Queue<Replacement> replacements = new ArrayDeque<>();
 
@@ -47,35 +45,50 @@ public final class ChunkLog {
 
     private final NavigableSet<Long> replacedSinceMark = new TreeSet<>();
     private final NavigableSet<Long> replacedBeforeMark = new TreeSet<>();
-    private MissingChunks missingChunks = MissingChunks.NONE;
+    private LongArrayList evictionCandidates = new LongArrayList(0);
     private long firstSequence;
-    private int emptyPrefixLength;
+    private long sequenceLimit;
     private long rowCount;
-    private long sizeBytes;
     private long stepTimestamp;
-    private boolean isMarked;
+    private boolean tracksReplacements;
+    private boolean isOffloaded;
+    private Supplier<UnaryOperator<byte[]>> compressorFactory = UnaryOperator::identity;
+
+    /** Receives the chunks from {@code fromSequence} up to {@code toSequence}, and a lower bound of their sort keys. */
+    public interface RangeVisitor {
+        void visitRange(long fromSequence, long toSequence, long minSortKey);
+    }
 
     private record Replacement(long timestamp, long sequence, long newAddress) {}
 
-    public ChunkLog(Allocator allocator, String name, long timestamp) {
+    public ChunkLog(Allocator allocator, ChunkPartCache parts, String name, long timestamp) {
         this.stepTimestamp = timestamp;
         this.name = name;
-        this.regions = allocator.createRegionSet(Residency.COLD);
-        this.ranges = new RangeAllocator(allocator, regions, MemoryUse.CHUNKS, Long.BYTES);
+        this.versions = new ChunkVersions(allocator);
+        this.runs = new ChunkRuns(parts);
     }
 
     public String getName() {
         return name;
     }
 
+    /** Lets checkpoints store other bytes for a chunk, which its owner decodes to the same rows. */
+    public void setCompressorFactory(Supplier<UnaryOperator<byte[]>> factory) {
+        compressorFactory = factory;
+    }
+
+    public UnaryOperator<byte[]> createCompressor() {
+        return compressorFactory.get();
+    }
+
     /** Returns a sequence number below which all chunks are empty at every readable timestamp. */
     public long getFirstSequence() {
-        return firstSequence + emptyPrefixLength;
+        return firstSequence;
     }
 
     /** Returns the sequence number of the next appended chunk. */
     public long getSequenceLimit() {
-        return firstSequence + addresses.size();
+        return sequenceLimit;
     }
 
     public long getRowCount() {
@@ -84,166 +97,191 @@ public final class ChunkLog {
 
     /** Returns the row count of the chunk's newest version. */
     public int getRowCount(long sequence) {
-        long address = getAddress(sequence);
-        return address == 0 ? 0 : readRowCount(address);
+        long address = addresses.get(sequence);
+        return address == 0 ? readFromRuns(sequence).rowCount() : versions.getRowCount(address);
+    }
+
+    /** Returns the sort key of the chunk's newest version. */
+    public long getSortKey(long sequence) {
+        long address = addresses.get(sequence);
+        return address == 0 ? readFromRuns(sequence).sortKey() : versions.getSortKey(address);
     }
 
     /** Returns a sequence number from which on all chunks were empty at a readable timestamp. */
     public long getSequenceLimitAt(long timestamp) {
         Map.Entry<Long, Long> entry = sequenceLimitByTimestamp.higherEntry(timestamp);
-        return entry == null ? getSequenceLimit() : entry.getValue();
+        return entry == null ? sequenceLimit : entry.getValue();
     }
 
+    /** Returns the bytes in memory and the offloaded ones. */
     public long getSizeBytes() {
-        return sizeBytes;
+        return getMemoryBytes() + (isOffloaded ? runs.getSizeBytes() : 0);
+    }
+
+    public boolean isOffloaded() {
+        return isOffloaded;
+    }
+
+    public long getMemoryBytes() {
+        return versions.getSizeBytes();
+    }
+
+    /** Returns the runs of the last complete checkpoint. */
+    public List<ChunkRun> listRuns() {
+        return List.copyOf(runs.getRuns());
+    }
+
+    /** Visits ranges, which may overlap, that cover all chunks with rows. It reads no part. */
+    public void forEachRange(RangeVisitor visitor) {
+        addresses.forEach(
+                (sequence, address) -> visitor.visitRange(sequence, sequence + 1, versions.getSortKey(address)));
+        if (isOffloaded) {
+            runs.getRuns().forEach(run -> visitor.visitRange(run.fromSequence(), run.toSequence(), run.minSortKey()));
+        }
     }
 
     /** Appends a chunk and returns its sequence number. */
     public long append(Chunk chunk) {
-        sequenceLimitByTimestamp.putIfAbsent(stepTimestamp, getSequenceLimit());
+        sequenceLimitByTimestamp.putIfAbsent(stepTimestamp, sequenceLimit);
         rowCount += chunk.rowCount();
-        addresses.add(storeVersion(chunk, 0));
-        return getSequenceLimit() - 1;
-    }
-
-    /** Returns the chunks that a restore has yet to load, which must not be read. */
-    public MissingChunks getMissingChunks() {
-        return missingChunks;
-    }
-
-    /** Starts restoring an empty log with the numbering that it had. All its chunks are missing at first. */
-    public void beginRestore(MissingChunks chunks, long restoredRowCount) {
-        rowCount = restoredRowCount;
-        firstSequence = chunks.fromSequence();
-        addresses.size(Math.toIntExact(chunks.toSequence() - firstSequence));
-        setMissingChunks(chunks);
-    }
-
-    /** Stores a missing chunk, which is then readable at all timestamps once it is no longer listed as missing. */
-    public void restoreChunk(long sequence, Chunk chunk) {
-        long address = storeVersion(chunk, 0);
-        writeHeaderWord(address, TIMESTAMP_WORD, 0);
-        addresses.set((int) (sequence - firstSequence), address);
-    }
-
-    public void setMissingChunks(MissingChunks chunks) {
-        missingChunks = chunks.isEmpty() ? MissingChunks.NONE : chunks;
+        addresses.put(sequenceLimit, versions.storeVersion(chunk, stepTimestamp, 0));
+        return sequenceLimit++;
     }
 
     /** Replaces a chunk that is not empty; {@link Chunk#EMPTY} removes it. */
     public void replace(long sequence, Chunk chunk) {
-        long oldAddress = getAddress(sequence);
-        rowCount += chunk.rowCount() - readRowCount(oldAddress);
-        long newAddress = storeVersion(chunk, oldAddress);
-        addresses.set((int) (sequence - firstSequence), newAddress);
+        long oldAddress = addresses.get(sequence);
+        if (oldAddress == 0) {
+            // The next checkpoint releases the part, while reads of the past still need the old version.
+            oldAddress = versions.storeVersion(readFromRuns(sequence), 0, 0);
+        }
+        rowCount += chunk.rowCount() - versions.getRowCount(oldAddress);
+        long newAddress = versions.storeVersion(chunk, stepTimestamp, oldAddress);
+        addresses.put(sequence, newAddress);
         replacements.add(new Replacement(stepTimestamp, sequence, newAddress));
-        if (isMarked) {
+        if (tracksReplacements) {
             replacedSinceMark.add(sequence);
         }
     }
 
-    /** Returns a copy of the chunk as of a readable or pinned timestamp. */
+    /** Returns the chunk as of a readable or pinned timestamp. The caller must not modify its bytes. */
     public Chunk read(long sequence, long timestamp) {
-        checkState(!missingChunks.contains(sequence), "sequence=%s of log=%s is not loaded", sequence, name);
-        long address = getAddress(sequence);
-        while (address != 0 && readHeaderWord(address, TIMESTAMP_WORD) > timestamp) {
-            address = readHeaderWord(address, PREVIOUS_WORD);
-        }
-        if (address == 0) {
+        if (sequence >= getSequenceLimitAt(timestamp)) {
             return Chunk.EMPTY;
         }
-        regions.startRead(address, HEADER_BYTES + getByteCount(address));
-        byte[] bytes = Memory.getBytes(address + HEADER_BYTES, getByteCount(address));
-        return new Chunk(readRowCount(address), readHeaderWord(address, SORT_KEY_WORD), bytes);
+        long address = addresses.get(sequence);
+        return address == 0 ? readFromRuns(sequence) : versions.readChunk(address, timestamp);
     }
 
-    /** Returns the sort key of the chunk's newest version. */
-    public long getSortKey(long sequence) {
-        long address = getAddress(sequence);
-        return address == 0 ? Chunk.EMPTY.sortKey() : readHeaderWord(address, SORT_KEY_WORD);
+    /** Starts reading a chunk if it is offloaded, and returns whether {@link #read} would not block. */
+    public boolean prefetchChunk(long sequence) {
+        return addresses.containsKey(sequence) || !isInRuns(sequence) || runs.prefetchChunk(sequence);
+    }
+
+    /**
+     * Restores an empty log with the numbering that it had, and returns whether it is offloaded. If not, {@link #loadRun} must
+     * follow for each run.
+     */
+    public boolean restoreRuns(CheckpointManifest.Log source) {
+        rowCount = source.rowCount();
+        sequenceLimit = source.sequenceLimit();
+        firstSequence = source.runs().isEmpty()
+                ? sequenceLimit
+                : source.runs().getFirst().fromSequence();
+        confirmMark(source);
+        return isOffloaded;
+    }
+
+    public void loadRun(ChunkRun run, ChunkPart part) {
+        part.getChunks()
+                .forEach((offset, chunk) ->
+                        addresses.put(run.fromSequence() + offset, versions.storeVersion(chunk, 0, 0)));
+    }
+
+    /**
+     * Appends a run of another log before the first step, and returns it with its new sequence numbers. Unless it
+     * {@code isByReference}, {@link #loadRun} must follow.
+     */
+    public ChunkRun appendRun(ChunkRun run, boolean isByReference) {
+        long toSequence = sequenceLimit + run.toSequence() - run.fromSequence();
+        ChunkRun appended = new ChunkRun(sequenceLimit, toSequence, run.minSortKey(), runs.countRows(run), run.part());
+        runs.addRun(appended);
+        rowCount += appended.rowCount();
+        sequenceLimit = toSequence;
+        tracksReplacements = true;
+        isOffloaded |= isByReference;
+        return appended;
+    }
+
+    /** Appends the chunks of {@code part} whose distance from its first satisfies {@code isSelected}. */
+    public void appendChunks(ChunkPart part, LongPredicate isSelected) {
+        part.getChunks().forEach((offset, chunk) -> {
+            if (isSelected.test(offset)) {
+                append(chunk);
+            }
+        });
     }
 
     /** Sets a checkpoint mark, and returns the sequence numbers that were replaced since the confirmed one. */
     public NavigableSet<Long> mark() {
         replacedBeforeMark.addAll(replacedSinceMark);
         replacedSinceMark.clear();
-        isMarked = true;
+        tracksReplacements = true;
         return new TreeSet<>(replacedBeforeMark);
     }
 
-    /** Notes that the checkpoint of the last mark is complete. */
-    public void confirmMark() {
+    /** Notes that the checkpoint of the last mark is complete, and holds the log as {@code entry}. */
+    public void confirmMark(CheckpointManifest.Log entry) {
         replacedBeforeMark.clear();
+        runs.setRuns(entry.runs());
+        isOffloaded |= runs.isLarge();
+        if (isOffloaded) {
+            evictionCandidates = new LongArrayList(addresses.keySet());
+        }
     }
 
-    /** Starts a step, and frees the versions that no read at {@code horizon} or later needs. */
+    /** Starts a step, and frees the versions that no read at {@code horizon} or later needs, or that the runs hold. */
     public void beginStep(long timestamp, long horizon) {
         stepTimestamp = timestamp;
         sequenceLimitByTimestamp.headMap(horizon, true).clear();
         while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
             Replacement replacement = replacements.remove();
-            long address = replacement.newAddress();
-            freeVersion(readHeaderWord(address, PREVIOUS_WORD));
-            writeHeaderWord(address, PREVIOUS_WORD, 0);
-            if (readRowCount(address) == 0) {
-                freeVersion(address);
-                addresses.set((int) (replacement.sequence() - firstSequence), 0);
+            versions.freePrevious(replacement.newAddress());
+            if (versions.getRowCount(replacement.newAddress()) == 0) {
+                versions.freeVersion(addresses.remove(replacement.sequence()));
             }
         }
-        while (getFirstSequence() < Math.min(getSequenceLimit(), missingChunks.fromSequence())
-                && addresses.getLong(emptyPrefixLength) == 0) {
-            emptyPrefixLength++;
-        }
-        if (emptyPrefixLength > addresses.size() / 2) {
-            addresses.removeElements(0, emptyPrefixLength);
-            firstSequence += emptyPrefixLength;
-            emptyPrefixLength = 0;
+        evictChunks();
+        while (firstSequence < sequenceLimit && !addresses.containsKey(firstSequence) && !isInRuns(firstSequence)) {
+            firstSequence++;
         }
     }
 
     public void free() {
         addresses.clear();
-        ranges.freeAll();
+        versions.freeAll();
     }
 
-    private long getAddress(long sequence) {
-        return sequence < firstSequence ? 0 : addresses.getLong((int) (sequence - firstSequence));
+    private void evictChunks() {
+        int count = Math.max(MIN_EVICTED_CHUNK_COUNT, evictionCandidates.size() / EVICTION_DIVISOR);
+        for (; count > 0 && !evictionCandidates.isEmpty(); count--) {
+            long sequence = evictionCandidates.popLong();
+            long address = addresses.get(sequence);
+            if (address != 0 && isInRuns(sequence) && !versions.hasPrevious(address)) {
+                versions.freeVersion(addresses.remove(sequence));
+            }
+        }
     }
 
-    private long storeVersion(Chunk chunk, long previousAddress) {
-        byte[] bytes = chunk.bytes();
-        long address = ranges.allocate(HEADER_BYTES + bytes.length);
-        sizeBytes += HEADER_BYTES + bytes.length;
-        long[] header = {
-            stepTimestamp, previousAddress, chunk.sortKey(), (long) chunk.rowCount() << Integer.SIZE | bytes.length
-        };
-        Memory.putWords(address, header, 0, header.length);
-        Memory.putBytes(address + HEADER_BYTES, bytes);
-        return address;
+    /** Returns whether the log is offloaded, and a run has the chunk's newest version. */
+    private boolean isInRuns(long sequence) {
+        return isOffloaded
+                && runs.containsSequence(sequence)
+                && !replacedSinceMark.contains(sequence)
+                && !replacedBeforeMark.contains(sequence);
     }
 
-    private void freeVersion(long address) {
-        long versionBytes = HEADER_BYTES + getByteCount(address);
-        sizeBytes -= versionBytes;
-        ranges.free(address, versionBytes);
-    }
-
-    /** Reads a word by copying it, as cold memory requires. */
-    private long readHeaderWord(long address, int index) {
-        Memory.getWords(address + (long) index * Long.BYTES, wordBuffer, 0, 1);
-        return wordBuffer[0];
-    }
-
-    private void writeHeaderWord(long address, int index, long value) {
-        wordBuffer[0] = value;
-        Memory.putWords(address + (long) index * Long.BYTES, wordBuffer, 0, 1);
-    }
-
-    private int readRowCount(long address) {
-        return (int) (readHeaderWord(address, COUNTS_WORD) >>> Integer.SIZE);
-    }
-
-    private int getByteCount(long address) {
-        return (int) readHeaderWord(address, COUNTS_WORD);
+    private Chunk readFromRuns(long sequence) {
+        return isInRuns(sequence) ? runs.readChunk(sequence) : Chunk.EMPTY;
     }
 }

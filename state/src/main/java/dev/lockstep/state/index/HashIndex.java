@@ -41,12 +41,14 @@ public final class HashIndex {
         final long address;
         final int depth;
         final @Nullable Region region;
+        final int capacity;
         int remainingCapacity;
 
         Partition(long address, @Nullable Region region, int depth, int capacity) {
             this.address = address;
             this.region = region;
             this.depth = depth;
+            this.capacity = capacity;
             this.remainingCapacity = capacity;
         }
     }
@@ -59,6 +61,13 @@ public final class HashIndex {
 
     public long getSizeBytes() {
         return ((long) partitionCount * Long.BYTES) << slotBits;
+    }
+
+    public int countEntries() {
+        return Arrays.stream(partitions)
+                .distinct()
+                .mapToInt(partition -> partition.capacity - partition.remainingCapacity)
+                .sum();
     }
 
     /** Sizes an empty index for {@code entryCount} entries, so that loading them rehashes little. */
@@ -146,7 +155,7 @@ public final class HashIndex {
 
     /** Stores {@code row} unless a row under {@code hash} satisfies {@code predicate}; returns that row, or -1. */
     public int insertIfAbsent(int hash, int row, IntPredicate predicate) {
-        ensureRoom(hash);
+        ensureCapacity(hash);
         Partition partition = partitions[getDirectoryIndex(hash)];
         for (int slot = getHomeSlot(hash, partition.depth); ; slot = getNextSlot(slot)) {
             long content = Memory.getWord(partition.address, slot);
@@ -164,7 +173,7 @@ public final class HashIndex {
     /** Stores the first {@code count} rows under their hashes, without looking for equal keys. */
     public void insertAll(int[] hashes, int[] rows, int count) {
         for (int index = 0; index < count; index++) {
-            ensureRoom(hashes[index]);
+            ensureCapacity(hashes[index]);
             store(toContent(hashes[index], rows[index]));
         }
     }
@@ -261,7 +270,7 @@ public final class HashIndex {
         partition.remainingCapacity--;
     }
 
-    private void ensureRoom(int hash) {
+    private void ensureCapacity(int hash) {
         while (partitions[getDirectoryIndex(hash)].remainingCapacity <= 0) {
             grow(hash);
         }

@@ -73,7 +73,7 @@ public final class RowStorage {
 
     /** Commits memory for {@code rowCount} rows, as far as the budget has room. */
     public void reserveRows(int rowCount) {
-        while (capacity < rowCount && allocator.hasRoom(Allocator.HUGE_PAGE_BYTES)) {
+        while (capacity < rowCount && allocator.hasCapacity(Allocator.HUGE_PAGE_BYTES)) {
             grow();
         }
     }
@@ -137,7 +137,7 @@ public final class RowStorage {
     /** Counts a block of rows that were looked up by key, and moves the spilled ones to the {@link RowCache}. */
     public void cacheRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         regionSet.recordAccesses(to - from);
-        if (!regionSet.hasSpilled() || !allocator.hasCacheRoom()) {
+        if (!regionSet.hasSpilled() || !allocator.hasCacheCapacity()) {
             return;
         }
         if (cache == null) {

@@ -73,13 +73,13 @@ public final class Allocator implements AutoCloseable {
     }
 
     /** Returns whether {@code sizeBytes} more fit the budget. */
-    public boolean hasRoom(long sizeBytes) {
-        return budget.hasRoom(sizeBytes);
+    public boolean hasCapacity(long sizeBytes) {
+        return budget.hasCapacity(sizeBytes);
     }
 
     /** Returns whether the caches of spilled rows may grow. */
-    public boolean hasCacheRoom() {
-        return budget.hasCacheRoom();
+    public boolean hasCacheCapacity() {
+        return budget.hasCacheCapacity();
     }
 
     /** Returns memory for cached rows. */

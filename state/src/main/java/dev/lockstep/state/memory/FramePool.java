@@ -40,7 +40,7 @@ final class FramePool {
     /** Assigns an uninitialized frame to a page. */
     int takeFrame(SpillExtent extent, int page, boolean mayGrow) {
         if (freeFrames.isEmpty()) {
-            if (slabAddresses.length == 0 || (mayGrow && budget.hasFrameRoom())) {
+            if (slabAddresses.length == 0 || (mayGrow && budget.hasFrameCapacity())) {
                 addSlab();
             } else {
                 evictFrame();

@@ -27,7 +27,7 @@ public final class HeapBudget {
     }
 
     /** Returns whether an optional cache of {@code sizeBytes} would leave half of the limit free. */
-    public boolean hasCacheRoom(long sizeBytes) {
+    public boolean hasCacheCapacity(long sizeBytes) {
         return usedBytes.get() + sizeBytes < limitBytes / 2;
     }
 

@@ -2,6 +2,8 @@ package dev.lockstep.state.memory;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +32,7 @@ public final class MemoryBudget implements AutoCloseable {
     private static final int FRAME_DIVISOR = 8;
 
     private static final int HEADROOM_DIVISOR = 20;
+    private static final int OVERCOMMIT_DIVISOR = 50;
 
     /** Operators may hold this share of the Java heap. */
     private static final double HEAP_SHARE = 0.4;
@@ -49,6 +52,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong frameBytes = new AtomicLong();
     private final AtomicLong cacheBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
+    private final Set<PagePlacement> spillingShards = ConcurrentHashMap.newKeySet();
 
     private MemoryBudget(long limitBytes, long heapLimitBytes, long spillLimitBytes, List<SpillFile> spillFiles) {
         this.heap = new HeapBudget(heapLimitBytes);
@@ -81,14 +85,6 @@ public final class MemoryBudget implements AutoCloseable {
 
     public HeapBudget getHeap() {
         return heap;
-    }
-
-    /**
-     * Makes {@code sizeBytes} of memory resident now, so that the state of this process can grow by as much without
-     * faults.
-     */
-    public static void prefault(long sizeBytes) {
-        HugePagePool.addSurplusPages(Math.toIntExact(sizeBytes / Libc.HUGE_PAGE_BYTES));
     }
 
     /** Returns the bytes of state that are held in memory, page cache aside. */
@@ -143,7 +139,7 @@ public final class MemoryBudget implements AutoCloseable {
         residentBytes.addAndGet(deltaBytes);
     }
 
-    boolean hasFrameRoom() {
+    boolean hasFrameCapacity() {
         return frameBytes.get() < limitBytes / FRAME_DIVISOR;
     }
 
@@ -156,11 +152,32 @@ public final class MemoryBudget implements AutoCloseable {
         return spillFiles.get(Math.floorMod(assignedFileCount.getAndIncrement(), spillFiles.size()));
     }
 
+    void setSpilling(PagePlacement shard, boolean isSpilling) {
+        if (isSpilling) {
+            spillingShards.add(shard);
+        } else {
+            spillingShards.remove(shard);
+        }
+    }
+
+    /**
+     * Returns whether a shard with {@code residentPageCount} pages may exceed the limit slightly, because the shards that spill hold
+     * more on average. Those then spill pages of their own, which no other thread can do for them.
+     */
+    boolean isBelowFairShare(int residentPageCount) {
+        double averagePageCount = spillingShards.stream()
+                .mapToInt(PagePlacement::getResidentPageCount)
+                .average()
+                .orElse(0);
+        return residentPageCount + 1 < averagePageCount
+                && residentBytes.get() + Libc.HUGE_PAGE_BYTES - limitBytes < limitBytes / OVERCOMMIT_DIVISOR;
+    }
+
     void addCacheBytes(long deltaBytes) {
         cacheBytes.addAndGet(deltaBytes);
     }
 
-    boolean hasCacheRoom() {
+    boolean hasCacheCapacity() {
         return cacheBytes.get() < limitBytes / CACHE_LIMIT_DIVISOR;
     }
 
@@ -177,13 +194,13 @@ public final class MemoryBudget implements AutoCloseable {
         return residentBytes.get() + Libc.HUGE_PAGE_BYTES < limitBytes - limitBytes / HEADROOM_DIVISOR;
     }
 
-    boolean hasRoom(long sizeBytes) {
+    boolean hasCapacity(long sizeBytes) {
         return sizeBytes <= limitBytes - residentBytes.get();
     }
 
     /** Returns whether one more huge page may stay in memory. */
-    boolean hasRoom(Residency residency) {
-        return hasRoom(Libc.HUGE_PAGE_BYTES)
+    boolean hasCapacity(Residency residency) {
+        return hasCapacity(Libc.HUGE_PAGE_BYTES)
                 && (residency != Residency.COLD || residentColdBytes.get() < limitBytes / COLD_DIVISOR);
     }
 

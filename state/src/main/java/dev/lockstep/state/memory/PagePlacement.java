@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class PagePlacement {
     private final ReadBatch readBatch = new ReadBatch();
     private final FramePool frames;
     private Runnable growthListener = () -> {};
+    private final AtomicInteger residentPageCount = new AtomicInteger();
     private int extentCount;
     private long prefaultCount;
     private long readCount;
@@ -45,6 +47,16 @@ final class PagePlacement {
 
     MemoryBudget getBudget() {
         return budget;
+    }
+
+    /** Thread-safe. */
+    int getResidentPageCount() {
+        return residentPageCount.get();
+    }
+
+    void addResidentPages(int pageCount, Residency residency) {
+        residentPageCount.addAndGet(pageCount);
+        budget.addResidentPages(pageCount, residency);
     }
 
     ReadBatch getReadBatch() {
@@ -93,12 +105,12 @@ final class PagePlacement {
     /** Returns whether another page of {@code set} may be in memory, after spilling a less valuable one if need be. */
     boolean tryReservePage(RegionSet set) {
         growthListener.run();
-        return budget.hasRoom(set.getResidency()) || tryDisplaceFor(set);
+        return budget.hasCapacity(set.getResidency()) || tryDisplaceFor(set);
     }
 
     /** Spills a page, if the budget is exhausted, in favor of memory that cannot spill. */
     void spillIfExhausted() {
-        if (!budget.hasRoom(Residency.HOT)) {
+        if (!budget.hasCapacity(Residency.HOT) && !isBelowFairShare()) {
             trySpillBelow(Double.POSITIVE_INFINITY);
         }
     }
@@ -111,7 +123,9 @@ final class PagePlacement {
             return null;
         }
         SpillExtent extent = new SpillExtent(getSpillFile(), frames, fileOffset, residency);
-        extentCount++;
+        if (extentCount++ == 0) {
+            budget.setSpilling(this, true);
+        }
         try {
             if (hasContent) {
                 extent.writeAll(address);
@@ -134,6 +148,7 @@ final class PagePlacement {
         budget.addSpilledBytes(-Libc.HUGE_PAGE_BYTES);
         if (--extentCount == 0) {
             frames.freeSlabs();
+            budget.setSpilling(this, false);
         }
     }
 
@@ -152,7 +167,7 @@ final class PagePlacement {
         }
         // Frames and small allocations displace nothing at the time that they are made.
         boolean canSpill = true;
-        while (canSpill && !budget.hasRoom(0)) {
+        while (canSpill && !budget.hasCapacity(0) && !isBelowFairShare()) {
             canSpill = trySpillBelow(Double.POSITIVE_INFINITY);
         }
         long loadLimit = MIN_LOAD_LIMIT + readCount / READS_PER_LOAD;
@@ -188,7 +203,12 @@ final class PagePlacement {
     }
 
     private boolean tryDisplaceFor(RegionSet set) {
-        return trySpillBelow(DISPLACEMENT_RATIO * set.getPageValue());
+        return (set.getResidency() != Residency.COLD && isBelowFairShare())
+                || trySpillBelow(DISPLACEMENT_RATIO * set.getPageValue());
+    }
+
+    private boolean isBelowFairShare() {
+        return budget.isBelowFairShare(getResidentPageCount());
     }
 
     private boolean trySpillBelow(double pageValue) {

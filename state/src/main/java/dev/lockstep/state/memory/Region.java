@@ -27,7 +27,7 @@ public final class Region {
         this.placement = placement;
         this.budget = placement.getBudget();
         this.capacityBytes = Math.ceilDiv(minimumCapacityBytes, Libc.HUGE_PAGE_BYTES) * Libc.HUGE_PAGE_BYTES;
-        this.address = capacityBytes == Libc.HUGE_PAGE_BYTES && budget.hasRoom(set.getResidency())
+        this.address = capacityBytes == Libc.HUGE_PAGE_BYTES && budget.hasCapacity(set.getResidency())
                 ? HugePagePool.takePage()
                 : AddressSpace.reserveRange(capacityBytes);
     }
@@ -57,8 +57,7 @@ public final class Region {
             extents.add(extent);
             AddressChecker.setSize(address, getCommittedBytes());
             countPage(extent, 1);
-            if (extent == null
-                    && (capacityBytes == Libc.HUGE_PAGE_BYTES || !HugePagePool.tryMoveSurplusPageTo(pageAddress))) {
+            if (extent == null) {
                 placement.submitPrefault(() -> touchPage(pageAddress));
             }
         }

@@ -16,6 +16,7 @@ import dev.lockstep.state.TableModel;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.memory.MemoryBudget;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,7 +67,7 @@ class CheckpointTest {
             }
             base = partStore.writeCheckpoint(writer, () -> runStep(replicas, random, 100));
             if (random.nextBoolean()) {
-                replicas.get(random.nextInt(2)).confirmCheckpoint(base.timestamp());
+                replicas.get(random.nextInt(2)).confirmCheckpoint(base);
             }
             StateStore restored = restore(WHOLE, List.of(base));
 
@@ -105,7 +107,7 @@ class CheckpointTest {
         StateStore store = createStore();
         RowTable table = createLargeTable(store, "large");
         CheckpointManifest base = writeCheckpoint(store, WHOLE, null);
-        store.confirmCheckpoint(base.timestamp());
+        store.confirmCheckpoint(base);
         for (int interval = 0; interval < 3; interval++) {
             store.markCheckpoint();
             store.beginStep(store.getTimestamp() + 1);
@@ -254,17 +256,17 @@ class CheckpointTest {
                 partStore.writeCheckpoint(new CheckpointWriter(original, range, null, new byte[0]), () -> {});
         StateStore loading = createStore();
         CheckpointRestorer restorer = new CheckpointRestorer(loading, range, List.of(base));
-        restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
-        PartQueue deferred = restorer.getDeferredParts();
-        deferred.acceptPart(partStore.readPart(deferred.getParts().getFirst()));
+
+        assertThat(restorer.isComplete()).isTrue();
+        assertThat(partStore.getReadCount()).isZero();
         loading.beginStep(2);
         loading.openLog("log").replace(0, new Chunk(2, 0, new byte[10]));
         loading.openLog("log").append(new Chunk(1, 21, new byte[10]));
 
         CheckpointWriter increment = new CheckpointWriter(loading, range, base, new byte[0]);
-        assertThat(increment.needsDeferredParts()).isFalse();
-        ChunkLog restored = restore(range, List.of(partStore.writeCheckpoint(increment, () -> {})))
-                .openLog("log");
+        CheckpointManifest next = partStore.writeCheckpoint(increment, () -> {});
+        assertThat(next.getParts()).filteredOn(part -> part.timestamp() == 2).hasSize(2);
+        ChunkLog restored = restore(range, List.of(next)).openLog("log");
 
         assertThat(restored.getRowCount()).isEqualTo(23);
         for (int sequence = 0; sequence < 22; sequence++) {
@@ -272,8 +274,84 @@ class CheckpointTest {
             assertThat(restored.getRowCount(sequence)).isEqualTo(sequence == 0 ? 2 : 1);
         }
         loading.beginStep(3);
-        try (CheckpointWriter full = new CheckpointWriter(loading, range, null, new byte[0])) {
-            assertThat(full.needsDeferredParts()).isTrue();
+        CheckpointManifest full = writeCheckpoint(loading, range, null);
+        partStore.retainParts(full);
+        assertThat(readChunks(restore(range, List.of(full)))).hasSize(22);
+    }
+
+    @Test
+    void freesCheckpointedChunksAndStillReadsTheirPastAfterTheirPartsAreReleased() {
+        StateStore store = createStore();
+        ChunkLog log = store.openLog("log");
+        for (int timestamp = 1; timestamp <= 20; timestamp++) {
+            store.beginStep(timestamp);
+            log.append(new Chunk(1, timestamp, new byte[300_000]));
+        }
+        CheckpointManifest first = writeCheckpoint(store, WHOLE, null);
+        store.confirmCheckpoint(first);
+        store.beginStep(21);
+        assertThat(log.getMemoryBytes()).isZero();
+        log.replace(5, Chunk.EMPTY);
+        CheckpointManifest second = writeCheckpoint(store, WHOLE, first);
+        store.confirmCheckpoint(second);
+        store.beginStep(22);
+        store.dropLog("log");
+        CheckpointManifest third = writeCheckpoint(store, WHOLE, second);
+        partStore.retainParts(third);
+
+        assertThat(LongStream.of(5, 6, 20, 21)
+                        .mapToObj(timestamp -> log.read(5, timestamp).rowCount()))
+                .containsExactly(0, 1, 1, 0);
+        assertThat(LongStream.of(19, 20, 21)
+                        .mapToObj(timestamp -> log.read(19, timestamp).rowCount()))
+                .containsExactly(0, 1, 1);
+        store.beginStep(100_000);
+        store.beginStep(200_000);
+
+        assertThat(writeCheckpoint(store, WHOLE, third).getParts()).isEmpty();
+    }
+
+    @Test
+    void rescalesALargeLogWithoutReadingOrWritingItsParts() {
+        StateStore store = createStore();
+        store.beginStep(1);
+        IntStream.range(0, 40).forEach(index -> store.openLog("log").append(new Chunk(1, index, new byte[1 << 18])));
+        CheckpointManifest first = writeCheckpoint(store, WHOLE, null);
+        List<CheckpointManifest> manifests = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            StateStore shard = restore(new ShardRange(index, 2), List.of(first));
+            shard.beginStep(2);
+            manifests.add(writeCheckpoint(shard, new ShardRange(index, 2), first));
+        }
+
+        assertThat(blobs).hasSameSizeAs(first.getParts());
+        assertThat(partStore.getReadCount()).isZero();
+        assertThat(restore(WHOLE, manifests).openLog("log").getRowCount()).isEqualTo(40);
+        assertThat(readChunks(restore(WHOLE, manifests))).containsExactlyInAnyOrderElementsOf(readChunks(store));
+    }
+
+    @Test
+    void restoresAGroupedTableBeyondTheBudgetInSeveralPasses(@TempDir Path directory) {
+        StateStore store = createStore();
+        RowTable table = store.openTable("grouped", TableLayout.of(2, 6).withGroupWidth(1));
+        CheckpointManifest manifest = null;
+        for (int rowCount : new int[] {2 * LARGE_ROW_COUNT, 1000}) {
+            store.beginStep(store.getTimestamp() + 1);
+            for (long key = 0; key < rowCount; key++) {
+                table.set(table.findOrInsert(new long[] {key % 1000, key}), 2, key * rowCount);
+            }
+            table.remove(table.findGroup(new long[] {7}));
+            manifest = writeCheckpoint(store, WHOLE, manifest);
+        }
+        try (MemoryBudget budget = MemoryBudget.create(8 << 20, directory);
+                StateStore restored = new StateStore(budget)) {
+            CheckpointRestorer restorer = new CheckpointRestorer(restored, WHOLE, List.of(manifest));
+            restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
+
+            RowTable copy = restored.findTable("grouped");
+            assertThat(restorer.getParts()).hasSize(3 * manifest.getParts().size());
+            assertThat(sumColumns(copy)).isEqualTo(sumColumns(table));
+            assertThat(copy.getGroupSize(copy.findGroup(new long[] {7}))).isEqualTo(138);
         }
     }
 
@@ -322,7 +400,7 @@ class CheckpointTest {
     }
 
     private StateStore createStore() {
-        stores.add(new StateStore(new ValuePool(), MemoryBudget.createUnlimited()));
+        stores.add(new StateStore(new ValuePool(), MemoryBudget.createUnlimited(), partStore.createSource(4 << 20)));
         return stores.getLast();
     }
 
@@ -375,8 +453,7 @@ class CheckpointTest {
         CheckpointRestorer restorer = new CheckpointRestorer(store, range, manifests);
         restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
         assertThat(restorer.isComplete()).isTrue();
-        PartQueue deferred = restorer.getDeferredParts();
-        deferred.getParts().forEach(part -> deferred.acceptPart(partStore.readPart(part)));
+
         store.getPool().sweep();
         return store;
     }

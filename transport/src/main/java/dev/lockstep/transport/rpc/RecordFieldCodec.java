@@ -1,18 +1,30 @@
 package dev.lockstep.transport.rpc;
 
+import com.google.common.base.Defaults;
 import dev.lockstep.transport.rpc.RecordAccess.Component;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a record's components in order; a nullable component is preceded by a presence byte. */
 final class RecordFieldCodec implements FieldCodec {
-    private record Field(int index, Component component, FieldCodec codec) {}
+    private record Field(int index, Component component, FieldCodec codec) {
+        Class<?> getType() {
+            return component.declaration().getType();
+        }
+    }
 
     private final RecordAccess access;
     private final int componentCount;
     private final Field[] fields;
+
+    /** The size of the primitive fields, which is known without reading them. */
+    private final long primitiveBytes;
+
+    private final Field[] referenceFields;
 
     RecordFieldCodec(Class<?> type, FieldCodecs codecs) {
         access = new RecordAccess(type);
@@ -25,12 +37,20 @@ final class RecordFieldCodec implements FieldCodec {
                         components.get(index),
                         codecs.forType(components.get(index).declaration().getGenericType())))
                 .toArray(Field[]::new);
+        referenceFields = Arrays.stream(fields)
+                .filter(field -> !field.getType().isPrimitive())
+                .toArray(Field[]::new);
+        primitiveBytes = Arrays.stream(fields)
+                .filter(field -> field.getType().isPrimitive())
+                .mapToLong(field ->
+                        field.codec.getSizeBytes(Objects.requireNonNull(Defaults.defaultValue(field.getType()))))
+                .sum();
     }
 
     @Override
     public long getSizeBytes(Object record) {
-        long sizeBytes = 0;
-        for (Field field : fields) {
+        long sizeBytes = primitiveBytes;
+        for (Field field : referenceFields) {
             Object value = field.component.getValue(record);
             sizeBytes += (field.component.nullable() ? 1 : 0) + (value == null ? 0 : field.codec.getSizeBytes(value));
         }

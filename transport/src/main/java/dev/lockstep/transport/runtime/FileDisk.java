@@ -1,16 +1,25 @@
 package dev.lockstep.transport.runtime;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.io.Closeables;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Scheduler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Disk} on a directory. Each lane has one thread for modifications and a few for reads. */
 final class FileDisk implements Disk, Closeable {
     private static final int READ_THREAD_COUNT = 4;
+    private static final int MAX_BUFFERED_CHANNEL_COUNT = 2048;
+    private static final Duration BUFFERED_CHANNEL_LIFETIME = Duration.ofMinutes(1);
     private static final Duration FREE_SPACE_INTERVAL = Duration.ofMillis(250);
 
     private interface Query<T> {
@@ -73,6 +84,15 @@ final class FileDisk implements Disk, Closeable {
     private final LaneQueues live;
     private final LaneQueues bulk;
     private final SpaceReclaimer reclaimer = new SpaceReclaimer();
+
+    /** Opening a file takes longer than a cached read. A channel expires in case it was opened during its file's deletion. */
+    private final Cache<String, FileChannel> bufferedChannels = CacheBuilder.newBuilder()
+            .maximumSize(MAX_BUFFERED_CHANNEL_COUNT)
+            .expireAfterWrite(BUFFERED_CHANNEL_LIFETIME)
+            .<String, FileChannel>removalListener(
+                    removal -> Closeables.closeQuietly(Channels.newInputStream(requireNonNull(removal.getValue()))))
+            .build();
+
     private volatile long freeBytes;
 
     FileDisk(Path path, Scheduler scheduler) throws IOException {
@@ -103,16 +123,37 @@ final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public byte[] readBuffered(String name, long offset, int length) throws IOException {
+        try {
+            FileChannel input = bufferedChannels.get(name, () -> FileChannel.open(directory.getPath(name)));
+            ByteBuffer data = ByteBuffer.allocate(length);
+            int count = 0;
+            while (data.hasRemaining() && count >= 0) {
+                count = input.read(data, offset + data.position());
+            }
+            return data.hasRemaining() ? Arrays.copyOf(data.array(), data.position()) : data.array();
+        } catch (ExecutionException failure) {
+            throw new IOException("cannot open file=" + name, failure.getCause());
+        }
+    }
+
+    @Override
     public CompletableFuture<Void> replace(String name, List<ByteBuffer> pieces, Lane lane) {
         Path path = directory.getPath(name);
         Path temporaryPath = directory.getTemporaryPath(name);
-        return getQueues(lane).submitCommand(false, writer -> writer.replaceFile(path, temporaryPath, pieces));
+        return getQueues(lane).submitCommand(false, writer -> {
+            writer.replaceFile(path, temporaryPath, pieces);
+            bufferedChannels.invalidate(name);
+        });
     }
 
     @Override
     public CompletableFuture<Void> delete(String name) {
         Path path = directory.getPath(name);
-        return bulk.submitCommand(false, writer -> writer.deleteFile(path));
+        return bulk.submitCommand(false, writer -> {
+            writer.deleteFile(path);
+            bufferedChannels.invalidate(name);
+        });
     }
 
     @Override
@@ -132,6 +173,7 @@ final class FileDisk implements Disk, Closeable {
                 reclaimer) {
             live.close();
             bulk.close();
+            bufferedChannels.invalidateAll();
         }
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.transport.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
@@ -13,6 +14,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -44,10 +46,12 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     /** Netty's default of 1 s would let a chain of tasks starve the sockets. */
     private static final long MAX_TASK_QUANTUM_MILLIS = 1;
 
+    private static final Supplier<ThreadMXBean> THREAD_BEAN = Suppliers.memoize(ManagementFactory::getThreadMXBean);
+
     private static final Clock SYSTEM_CLOCK = new Clock() {
         @Override
         public long getThreadCpuNanos() {
-            return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            return THREAD_BEAN.get().getCurrentThreadCpuTime();
         }
 
         @Override
@@ -67,6 +71,7 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     private final EventLoopScheduler scheduler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<ExecutorService> computeExecutors = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private @Nullable FileDisk disk;
     private @Nullable SocketNetwork network;
 
@@ -148,6 +153,13 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void waitUntilDone(CompletableFuture<?> future) {
+        CompletableFuture.anyOf(future, closure)
+                .exceptionally(failure -> failure)
+                .join();
+    }
+
+    @Override
     public void halt(Throwable cause) {
         try {
             LOGGER.error("The node halts", cause);
@@ -160,6 +172,7 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        closure.complete(null);
         computeExecutors.forEach(ExecutorService::close);
         if (disk != null) {
             disk.close();

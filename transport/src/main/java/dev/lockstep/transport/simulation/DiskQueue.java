@@ -56,6 +56,11 @@ final class DiskQueue implements Disk {
     }
 
     @Override
+    public byte[] readBuffered(String name, long offset, int length) throws IOException {
+        return disk.getFile(name).read(offset, length);
+    }
+
+    @Override
     public CompletableFuture<Void> replace(String name, List<ByteBuffer> pieces, Lane lane) {
         byte[] data = concatenatePieces(pieces);
         return submitCommand(name, () -> disk.replace(name, data));

@@ -50,6 +50,7 @@ final class SqlWriteChecker {
                                 .formatted(index, effect, timestamp, write));
             }
         }
+        findings.addCount("changes", write.changes().size());
         findings.addCount("sql_row_counts", write.rowCounts().size());
     }
 

@@ -30,6 +30,7 @@ import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.model.Row;
 import dev.lockstep.verifier.model.Schema;
 import dev.lockstep.verifier.model.Selection;
+import dev.lockstep.verifier.model.TableModel;
 import dev.lockstep.verifier.model.ZSet;
 import dev.lockstep.verifier.oracle.PostgresOracle;
 import dev.lockstep.verifier.protocol.RequestException;
@@ -276,6 +277,15 @@ final class HistoryCheckerTest {
         acknowledgeTransaction(20, 2, TRANSFER);
         publishTables(20, "-5", "10", "0,0,1,;7@2,0");
         assertViolations();
+    }
+
+    @Test
+    void countsTheChangesOfSqlTransactions() {
+        long initialCount = findings.getCount("changes");
+        SqlWriteChecker writes = new SqlWriteChecker(findings);
+        writes.addWrites(List.of(new SqlWrite(7, TRANSFER, List.of(), SqlWrite.Outcome.COMMITTED, 0, 20)));
+        writes.applyWrite(7, 20, _ -> new TableModel.Effect(1, false, false));
+        assertThat(findings.getCount("changes")).isEqualTo(initialCount + TRANSFER.size());
     }
 
     @Test

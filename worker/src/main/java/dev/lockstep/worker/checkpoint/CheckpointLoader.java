@@ -11,13 +11,11 @@ import dev.lockstep.worker.topology.Checkpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Restores one group's shards and feed history from a checkpoint that any number of groups wrote. */
 public final class CheckpointLoader {
     private static final int READ_AHEAD_PART_COUNT = 8;
-
-    /** Deferred parts queue on the shard's thread with the stages of live steps. */
-    private static final int DEFERRED_READ_AHEAD_PART_COUNT = 2;
 
     /**
      * What a replica starts from.
@@ -29,6 +27,7 @@ public final class CheckpointLoader {
             List<CheckpointManifest> shardManifests, List<HistoryManifest> histories, Catalog catalog) {}
 
     private final BlobAccess blobs;
+    private final PartAccess partAccess;
     private final Checkpoint checkpoint;
     private final ShardRange groupRange;
     private final List<ShardThread> threads;
@@ -40,18 +39,25 @@ public final class CheckpointLoader {
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
             BlobAccess blobs,
+            PartAccess partAccess,
             Checkpoint checkpoint,
             ShardRange groupRange,
             List<ShardThread> threads,
             Consumer<RestoredState> receiver) {
         this.blobs = blobs;
+        this.partAccess = partAccess;
         this.checkpoint = checkpoint;
         this.groupRange = groupRange;
         this.threads = threads;
         this.receiver = receiver;
     }
 
-    public void start() {
+    /** Starts the restore. {@code ownManifest} is the group's encoded manifest if the same layout wrote it and it is at hand. */
+    public void start(byte @Nullable [] ownManifest) {
+        if (ownManifest != null) {
+            restoreShards(Map.of(groupRange.index(), GroupManifest.CODEC.decode(ownManifest)));
+            return;
+        }
         int sourceCount = checkpoint.manifests().size();
         GroupManifest.readManifests(
                 blobs,
@@ -67,24 +73,19 @@ public final class CheckpointLoader {
     private void restoreShards(Map<Integer, GroupManifest> manifests) {
         manifestsByGroup = manifests;
         shardManifests = GroupManifest.decodeShardManifests(manifests.values());
+        partAccess.cacheCheckpoint(shardManifests.stream()
+                .filter(manifest -> manifest.range().overlaps(groupRange))
+                .toList());
         for (ShardThread thread : threads) {
             thread.beginRestore(
                     shardManifests,
                     parts -> PartPipeline.loadParts(
-                            blobs, parts, READ_AHEAD_PART_COUNT, thread::restorePart, () -> finishShard(thread)));
+                            partAccess,
+                            parts,
+                            READ_AHEAD_PART_COUNT,
+                            thread::restorePart,
+                            () -> thread.finishRestore(this::handleRestoredShard)));
         }
-    }
-
-    private void finishShard(ShardThread thread) {
-        thread.finishRestore((catalog, deferredParts) -> {
-            PartPipeline.loadParts(
-                    blobs,
-                    deferredParts,
-                    DEFERRED_READ_AHEAD_PART_COUNT,
-                    thread::restorePart,
-                    () -> thread.getLoadCompletion().complete(null));
-            handleRestoredShard(catalog);
-        });
     }
 
     private void handleRestoredShard(Catalog catalog) {

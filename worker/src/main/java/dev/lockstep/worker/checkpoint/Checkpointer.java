@@ -1,5 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
@@ -43,13 +44,16 @@ public final class Checkpointer implements AutoCloseable {
 
     private final Environment environment;
     private final BlobAccess blobs;
+    private final PartAccess partAccess;
     private final CoordinatorClient coordinator;
     private final Source source;
+    private final CheckpointConfirmer confirmer;
     private final Supplier<UploadSchedule> schedule;
     private long markedTimestamp;
     private long baseTimestamp;
     private List<CheckpointManifest> baseManifests = List.of();
     private long requestedBaseTimestamp;
+    private long requestedAheadTimestamp;
     private @Nullable Attempt attempt;
 
     private final class Attempt {
@@ -78,6 +82,7 @@ public final class Checkpointer implements AutoCloseable {
                 uploads.add(new ShardUpload(
                         environment,
                         access,
+                        partAccess,
                         source.threads.get(index),
                         upload.withRate(upload.bytesPerSecond() / threadCount),
                         manifest -> {
@@ -96,15 +101,14 @@ public final class Checkpointer implements AutoCloseable {
             if (history == null || shardManifests.size() < source.threads.size()) {
                 return;
             }
-            List<BlobId> referenced = new ArrayList<>(history.getBlobs());
-            shardManifests.values().stream()
-                    .flatMap(manifest -> manifest.getParts().stream())
-                    .forEach(part -> referenced.add(GroupManifest.LOCATOR_CODEC.decode(part.locator())));
+
             List<byte[]> encoded = shardManifests.values().stream()
                     .map(CheckpointManifest::encode)
                     .toList();
             GroupManifest manifest = new GroupManifest(GroupManifest.FORMAT_VERSION, encoded, history, 0);
             access.writeUntilDone(GroupManifest.CODEC.encode(manifest), BlobKind.CHECKPOINT, blob -> {
+                List<BlobId> referenced =
+                        new ArrayList<>(GroupManifest.listBlobs(manifest.history(), shardManifests.values()));
                 referenced.add(blob);
                 reportCheckpoint(new CheckpointReport(
                         source.generation,
@@ -144,19 +148,27 @@ public final class Checkpointer implements AutoCloseable {
     public Checkpointer(
             Environment environment,
             BlobAccess blobs,
+            PartAccess partAccess,
             CoordinatorClient coordinator,
             Source source,
             Supplier<UploadSchedule> schedule) {
         this.environment = environment;
         this.blobs = blobs;
+        this.partAccess = partAccess;
         this.coordinator = coordinator;
         this.source = source;
+        this.confirmer = new CheckpointConfirmer(partAccess, source.threads);
         this.schedule = schedule;
     }
 
     /** Returns the timestamp of the newest complete checkpoint that this replica has restored or adopted. */
     public long getBaseTimestamp() {
         return baseTimestamp;
+    }
+
+    /** Returns the timestamp of the last checkpoint that the shards have both marked and adopted, and read offloaded rows from. */
+    public long getConfirmedTimestamp() {
+        return confirmer.getConfirmedTimestamp();
     }
 
     public boolean isWriting() {
@@ -169,28 +181,31 @@ public final class Checkpointer implements AutoCloseable {
         requestedBaseTimestamp = Math.max(requestedBaseTimestamp, timestamp);
         baseManifests = shardManifests;
         source.history.adoptCheckpoint(timestamp, histories);
-        source.threads.forEach(thread -> thread.runBeforeNextStep(shard -> shard.confirmCheckpoint(timestamp)));
     }
 
     /** Adopts {@code checkpoint} if it is new, of this generation, and not ahead of {@code completedTimestamp}. */
     public void adoptCheckpoint(Checkpoint checkpoint, long completedTimestamp) {
         long timestamp = checkpoint.timestamp();
-        if (checkpoint.generation() != source.generation
-                || timestamp <= requestedBaseTimestamp
-                || timestamp > completedTimestamp) {
+        if (checkpoint.generation() != source.generation || timestamp <= requestedBaseTimestamp) {
             return;
         }
-        requestedBaseTimestamp = timestamp;
+        boolean isReached = timestamp <= completedTimestamp;
+        if (isReached) {
+            requestedBaseTimestamp = timestamp;
+        } else if (requestedAheadTimestamp <= completedTimestamp && confirmer.needsCheckpoint(timestamp)) {
+            requestedAheadTimestamp = timestamp;
+        } else {
+            return;
+        }
         environment.whenComplete(
                 blobs.read(checkpoint.manifests().get(source.groupIndex)),
                 bytes -> {
-                    if (timestamp > baseTimestamp) {
-                        GroupManifest manifest = GroupManifest.CODEC.decode(bytes);
-                        setBase(
-                                timestamp,
-                                GroupManifest.decodeShardManifests(List.of(manifest)),
-                                List.of(manifest.history()));
+                    GroupManifest manifest = GroupManifest.CODEC.decode(bytes);
+                    List<CheckpointManifest> shardManifests = GroupManifest.decodeShardManifests(List.of(manifest));
+                    if (isReached && timestamp > baseTimestamp) {
+                        setBase(timestamp, shardManifests, List.of(manifest.history()));
                     }
+                    confirmer.addCheckpoint(shardManifests);
                 },
                 _ -> requestedBaseTimestamp = baseTimestamp);
     }
@@ -204,13 +219,15 @@ public final class Checkpointer implements AutoCloseable {
         UploadSchedule upload = schedule.get();
         blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
-        if (isWriter) {
-            attempt = new Attempt(timestamp, checksum, loggedFailureId);
-            attempt.start(upload.withRate(
-                    upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
-        } else {
-            source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
-        }
+        confirmer.markCheckpoint(timestamp, () -> {
+            if (isWriter) {
+                attempt = new Attempt(timestamp, checksum, loggedFailureId);
+                attempt.start(upload.withRate(
+                        upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
+            } else {
+                source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
+            }
+        });
         coordinator.sendCheckpointVote(new CheckpointVote(source.generation, source.groupIndex, timestamp, checksum));
         markedTimestamp = timestamp;
     }
@@ -223,10 +240,11 @@ public final class Checkpointer implements AutoCloseable {
         }
     }
 
+    /** After a rescaling a shard may have no manifest of its own, and any other tells it the base's timestamp. */
     private @Nullable CheckpointManifest findBaseManifest(int shardIndex) {
         return baseManifests.stream()
                 .filter(manifest -> manifest.range().index() == shardIndex)
                 .findFirst()
-                .orElse(null);
+                .orElse(Iterables.getFirst(baseManifests, null));
     }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One group's share of a checkpoint, stored as a blob, which the blob store checksums.
@@ -54,6 +55,23 @@ public record GroupManifest(int formatVersion, List<byte[]> shardManifests, Hist
                 }
             });
         }
+    }
+
+    /** Returns every blob that this manifest refers to, once. Its own blob is not among them. */
+    public List<BlobId> listBlobs() {
+        return listBlobs(history, decodeShardManifests(List.of(this)));
+    }
+
+    /** Returns the distinct blobs of {@code history} and {@code shards}. */
+    static List<BlobId> listBlobs(HistoryManifest history, Collection<CheckpointManifest> shards) {
+        Stream<BlobId> partBlobs = shards.stream()
+                .flatMap(manifest -> manifest.getParts().stream())
+                .map(GroupManifest::getBlob);
+        return Stream.concat(history.getBlobs().stream(), partBlobs).distinct().toList();
+    }
+
+    static BlobId getBlob(CheckpointManifest.Part part) {
+        return LOCATOR_CODEC.decode(part.locator());
     }
 
     public static List<CheckpointManifest> decodeShardManifests(Collection<GroupManifest> groups) {

@@ -22,6 +22,7 @@ final class ShardUpload {
 
     private final Environment environment;
     private final BlobAccess blobs;
+    private final PartAccess partAccess;
     private final ShardThread thread;
     private final UploadSchedule schedule;
     private final Consumer<CheckpointManifest> receiver;
@@ -39,11 +40,13 @@ final class ShardUpload {
     ShardUpload(
             Environment environment,
             BlobAccess blobs,
+            PartAccess partAccess,
             ShardThread thread,
             UploadSchedule schedule,
             Consumer<CheckpointManifest> receiver) {
         this.environment = environment;
         this.blobs = blobs;
+        this.partAccess = partAccess;
         this.thread = thread;
         this.schedule = schedule;
         this.receiver = receiver;
@@ -53,13 +56,7 @@ final class ShardUpload {
     void start(@Nullable CheckpointManifest base) {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
         nextTaskNanos = blobs.getWriteStartNanos();
-        thread.runSlices(() -> Optional.of(writer != null && writer.needsDeferredParts()), mustWait -> {
-            if (mustWait) {
-                thread.getLoadCompletion().thenRun(this::scheduleTask);
-            } else {
-                scheduleTask();
-            }
-        });
+        scheduleTask();
     }
 
     long getWrittenBytes() {
@@ -123,6 +120,7 @@ final class ShardUpload {
                     / schedule.getBytesPerSecond(environment.getClock().getNanos() - blobs.getWriteStartNanos());
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
             blobs.writeUntilDone(part, BlobKind.CHECKPOINT, blob -> {
+                partAccess.offerBlob(blob, part);
                 locators.put(index, GroupManifest.LOCATOR_CODEC.encode(blob));
                 scheduleTask();
             });

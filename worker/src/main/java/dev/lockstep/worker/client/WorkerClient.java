@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -15,6 +16,7 @@ import dev.lockstep.worker.client.ScanPosition.ShardPosition;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
+import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.read.GroupStatistics;
@@ -52,12 +54,13 @@ public final class WorkerClient {
     private static final Duration SCAN_HEDGE_DELAY = Duration.ofMillis(150);
 
     /** An old cursor means full pages, perhaps from disk, and hedging those would double the work of a storm. */
-    private static final long MAX_HISTORY_HEDGE_MILLIS = 1_000;
+    private static final long MAX_HISTORY_HEDGE_MILLIS = 2_000;
 
     private static final long MIN_HISTORY_HEDGE_MILLIS = 150;
     private static final long RETRY_TIMEOUT_MILLIS = 10_000;
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
+    private final Messenger messenger;
     private final Environment environment;
     private final CoordinatorClient coordinator;
     private final ReplicaCaller caller;
@@ -67,6 +70,7 @@ public final class WorkerClient {
     private LongConsumer discardListener = _ -> {};
 
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
+        this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.coordinator = new CoordinatorClient(messenger, sequencers);
         this.caller = new ReplicaCaller(messenger);
@@ -86,6 +90,14 @@ public final class WorkerClient {
      */
     public void subscribe(Consumer<CompletedTimestamp> listener) {
         liveOutput.setListener(listener);
+    }
+
+    /** Lets the workers read a saved chunk of the uncommitted transaction that begins with {@code firstChunk}. */
+    public void stageChunk(BlobSlice firstChunk, int chunkIndex, BlobSlice chunk) {
+        Layout layout = topology.serving();
+        if (layout != null) {
+            ChunkNotice.sendNotice(messenger, layout, firstChunk, chunkIndex, chunk);
+        }
     }
 
     /** Sets the only listener for {@link OutputSeal#discardedTimestamp}. It runs before any contradicting output arrives. */
@@ -108,6 +120,15 @@ public final class WorkerClient {
         return readHistory(selection, afterTimestamp, maxBytes, true);
     }
 
+    /**
+     * Returns the timestamps after {@code afterTimestamp} and up to {@code throughTimestamp}, the last of which has each group's
+     * sum of their deltas. Fails with {@code LIMIT_EXCEEDED} if those exceed about {@code maxBytes}.
+     */
+    public CompletableFuture<List<CompletedTimestamp>> readMergedHistory(
+            ViewSelection selection, long afterTimestamp, long throughTimestamp, int maxBytes) {
+        return gatherHistory(selection, afterTimestamp, maxBytes, true, throughTimestamp);
+    }
+
     /** Like {@link #readHistory}, but reaches back over the whole {@code AS OF} window whatever the views' retention. */
     public CompletableFuture<List<CompletedTimestamp>> readStoredHistory(
             ViewSelection selection, long afterTimestamp, int maxBytes) {
@@ -118,12 +139,12 @@ public final class WorkerClient {
             ViewSelection selection, long afterTimestamp, int maxBytes, boolean isForFeed) {
         return afterTimestamp >= liveOutput.getPublishedTimestamp()
                 ? CompletableFuture.completedFuture(List.of())
-                : gatherHistory(selection, afterTimestamp, maxBytes, isForFeed);
+                : gatherHistory(selection, afterTimestamp, maxBytes, isForFeed, 0);
     }
 
-    /** No feed can resume where the history has expired, so the checksum there need not be known. */
-    private CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
-        return gatherHistory(ViewSelection.EMPTY, timestamp - 1, 1, false)
+    /** Reads the checksum at a timestamp from the history. It is unknown where that has expired. */
+    public CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
+        return gatherHistory(ViewSelection.EMPTY, timestamp - 1, 1, false, 0)
                 .thenApply(page -> page.getFirst().checksum())
                 .exceptionallyCompose(failure -> LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED
                         ? CompletableFuture.completedFuture(OutputChecksum.UNKNOWN)
@@ -131,7 +152,11 @@ public final class WorkerClient {
     }
 
     private CompletableFuture<List<CompletedTimestamp>> gatherHistory(
-            ViewSelection selection, long afterTimestamp, int maxBytes, boolean isForFeed) {
+            ViewSelection selection,
+            long afterTimestamp,
+            int maxBytes,
+            boolean isForFeed,
+            long mergedThroughTimestamp) {
 
         long lagMillis = liveOutput.getPublishedTimestamp() - afterTimestamp;
         long hedgeDelayMillis = Math.clamp(lagMillis / 10, MIN_HISTORY_HEDGE_MILLIS, MAX_HISTORY_HEDGE_MILLIS);
@@ -144,7 +169,8 @@ public final class WorkerClient {
                             afterTimestamp,
                             maxBytes,
                             isForFeed,
-                            hedgeDelayMillis)
+                            hedgeDelayMillis,
+                            mergedThroughTimestamp)
                     .gatherPages(caller, layout, range.split(layout.getGroupCount()), List.of())
                     .thenApply(HistoryPage::timestamps);
         });

@@ -8,6 +8,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.topology.Checkpoint;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,12 +18,14 @@ import java.util.Set;
 
 /**
  * Keeps the older checkpoints from which tables are rebuilt for {@code AS OF} reads after a restore. These replay bases
- * are about {@link StateStore#HISTORY_MILLIS} apart, and the oldest precedes the readable window.
+ * are the checkpoints of the readable window and the one before it, so a replay covers about one checkpoint interval.
  *
  * <p>Which checkpoints list a blob is known only in memory. A new leader assumes that all did, and so releases the
- * blobs up to two windows later.
+ * blobs up to a window later.
  */
 final class CheckpointRetention {
+    private static final long MIN_BASE_SPACING_MILLIS = 10_000;
+
     /** For each retained blob, the timestamps of the first and the last checkpoint that may list it. */
     private final Map<BlobId, Range<Long>> lifetimes = new LinkedHashMap<>();
 
@@ -31,8 +34,14 @@ final class CheckpointRetention {
     /** Returns the replay bases, oldest first, once {@code added} is the newest checkpoint. */
     static List<Checkpoint> advanceBases(List<Checkpoint> bases, Checkpoint added) {
         long windowStart = added.timestamp() - StateStore.HISTORY_MILLIS;
-        Checkpoint newest = bases.getLast();
-        return newest.timestamp() <= windowStart ? List.of(newest, added) : bases;
+        List<Checkpoint> result = new ArrayList<>(bases);
+        if (added.timestamp() - bases.getLast().timestamp() >= MIN_BASE_SPACING_MILLIS) {
+            result.add(added);
+        }
+        while (result.size() > 1 && result.get(1).timestamp() <= windowStart) {
+            result.removeFirst();
+        }
+        return List.copyOf(result);
     }
 
     /** Returns the newest of {@code bases} that is not after {@code timestamp}, or throws TIMESTAMP_COMPACTED. */

@@ -23,6 +23,9 @@ final class CheckpointScheduler {
     /** The flagged record follows the request within this time; a replica that is further has seen it. */
     private static final long FLAG_DELAY_MILLIS = 500;
 
+    /** A replay takes as long as its steps took, so busy workers are checkpointed after this part of the interval. */
+    private static final int BUSY_INTERVAL_DIVISOR = 3;
+
     /** A checkpoint, the blobs that it needs, and whether the replicas that keep up have its output checksums. */
     record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs, long loggedFailureId, boolean isAgreed) {}
 
@@ -33,6 +36,8 @@ final class CheckpointScheduler {
     private final Map<Address, CheckpointVote> votes = new HashMap<>();
     private long requestMillis;
     private long requestTimestamp;
+    private long busyMillis;
+    private long requestBusyMillis;
     private boolean isWaitingForReplicas;
 
     CheckpointScheduler(Clock clock, WorkerHealth health, Duration interval) {
@@ -50,6 +55,12 @@ final class CheckpointScheduler {
                     (known, added) ->
                             isUsable(topology, known) && known.timestamp() >= added.timestamp() ? known : added);
         }
+    }
+
+    /** Sets the workers' cumulative time in steps, which restarts at 0 with each leader's term. */
+    void setBusyMillis(long millis) {
+        busyMillis = millis;
+        requestBusyMillis = Math.min(requestBusyMillis, millis);
     }
 
     void addVote(Address worker, CheckpointVote vote) {
@@ -107,14 +118,16 @@ final class CheckpointScheduler {
     }
 
     /**
-     * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, or at once for a stale
+     * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, sooner under load, or at once for a stale
      * replica or a rescaling, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
      */
     boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isUrgent) {
         Checkpoint checkpoint = topology.checkpoint();
         long spreadMillis = UploadSchedule.getSpreadMillis(serving.getGroupCount());
         // The uploads of many groups are spread over most of an interval, which is extended so that they leave a gap.
-        boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= intervalMillis + spreadMillis / 2;
+        boolean isDue = isUrgent
+                || clock.getMonotonicMillis() - requestMillis >= intervalMillis + spreadMillis / 2
+                || busyMillis - requestBusyMillis >= intervalMillis / BUSY_INTERVAL_DIVISOR + spreadMillis * 3 / 2;
         if (!isDue
                 || isWaitingForReplicas
                 || topology.pending() != null
@@ -123,6 +136,7 @@ final class CheckpointScheduler {
         }
         requestMillis = clock.getMonotonicMillis();
         requestTimestamp = latestTimestamp;
+        requestBusyMillis = busyMillis;
         return true;
     }
 

@@ -45,7 +45,11 @@ final class StatusBuilder {
                 describeViews());
     }
 
+    /** While a group restores a checkpoint, its accounts lack state, so the gateways keep counting against the last capacity. */
     WriteCapacity buildWriteCapacity() {
+        if (topology.checkpoint().timestamp() > 0 && health.hasOutage(topology)) {
+            return WriteCapacity.UNKNOWN;
+        }
         var workers = serving.getWorkers().stream()
                 .map(health::findWorker)
                 .filter(Objects::nonNull)

@@ -1,6 +1,5 @@
 package dev.lockstep.worker.coordinator;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.control.ControlRecord;
@@ -14,7 +13,6 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
-import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.status.Heartbeats;
 import dev.lockstep.worker.status.TopologyUpdate;
@@ -49,15 +47,6 @@ public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final long SEAL_INTERVAL_MILLIS = 1_000;
-    private static final int FORMAT_VERSION = 5;
-    private static final StoredCodec<StoredTopology> CODEC = StoredCodec.of(StoredTopology.class);
-
-    /** The Raft log checksums these bytes. */
-    private record StoredTopology(int formatVersion, Topology topology, List<Checkpoint> replayBases) {
-        StoredTopology {
-            checkArgument(formatVersion == FORMAT_VERSION, "topology formatVersion=%s is not supported", formatVersion);
-        }
-    }
 
     private record Command(UnaryOperator<Topology> change, CompletableFuture<Empty> result) {}
 
@@ -197,9 +186,9 @@ public final class WorkerCoordinator {
         }
         WorkerState state = sequencer.getWorkerState();
         if (state.version() > topology.version()) {
-            StoredTopology stored = CODEC.decode(state.value());
-            topology = stored.topology;
-            replayBases = stored.replayBases;
+            StoredTopology stored = StoredTopology.CODEC.decode(state.value());
+            topology = stored.topology();
+            replayBases = stored.replayBases();
             messenger.multicast(directReporters, TopologyUpdate.TYPE, new TopologyUpdate(topology));
             directReporters.clear();
         }
@@ -213,7 +202,11 @@ public final class WorkerCoordinator {
             return;
         }
         health.refresh(topology);
+        checkpoints.setBusyMillis(sequencer.getWorkerBusyMillis());
         sequencer.setReplayStepMillis(health.getReplayStepMillis(topology));
+        if (health.hasOutage(topology)) {
+            sequencer.recordWorkerOutage();
+        }
         decideFailures();
         if (isCommitting) {
             return;
@@ -379,7 +372,7 @@ public final class WorkerCoordinator {
             Consumer<Boolean> listener) {
         long version = topology.version() + 1;
         Topology sealed = next.withVersion(version).withSeal(next.getSeal().advanceTo(reportedSeal));
-        byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, sealed, bases));
+        byte[] value = StoredTopology.CODEC.encode(new StoredTopology(StoredTopology.FORMAT_VERSION, sealed, bases));
         isCommitting = true;
         environment.whenComplete(
                 sequencer.compareAndSetWorkerState(new WorkerState(version, value, replayFloor, liveBlobs)),

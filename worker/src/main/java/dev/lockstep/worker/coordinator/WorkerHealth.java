@@ -171,7 +171,8 @@ final class WorkerHealth {
 
     /**
      * Returns how long a recovering replica takes for a step at most, or 0 if there is none. In the serving layout it finds the
-     * messages of the other groups waiting, so only the active time counts. A pending layout has exchanges of its own.
+     * messages of the other groups waiting, so only the active time counts: that of the replicas which keep up, because its own
+     * cold JVM must not stretch the timestamps. A pending layout has exchanges of its own.
      */
     int getReplayStepMillis(Topology topology) {
         Layout serving = topology.serving();
@@ -182,7 +183,7 @@ final class WorkerHealth {
             return Integer.MAX_VALUE;
         }
         long activeMicros = serving.getWorkers().stream()
-                .filter(worker -> !isStraggler(worker))
+                .filter(worker -> !isStraggler(worker) && isWithinLag(serving, worker, SLACK_LAG_MILLIS))
                 .map(worker -> findReplica(serving, worker))
                 .mapToLong(replica -> replica == null ? 0 : replica.activeMicros())
                 .max()
@@ -190,15 +191,22 @@ final class WorkerHealth {
         return Ints.saturatedCast(Math.ceilDiv(activeMicros, 1_000));
     }
 
+    /** Returns whether a group of the serving layout has no running replica. */
+    boolean hasOutage(Topology topology) {
+        Layout serving = topology.serving();
+        return serving != null
+                && serving.groups().stream()
+                        .anyMatch(group -> group.stream().noneMatch(worker -> isRunning(serving, worker)));
+    }
+
     boolean isRunning(Layout layout, Address worker) {
         ReplicaStatus replica = findReplica(layout, worker);
         return replica != null && replica.phase() == Phase.RUNNING;
     }
 
-    /** Returns whether {@code worker} could replace its peer, also for reads of old rows. */
+    /** Returns whether {@code worker} could replace its peer. */
     boolean isCaughtUp(Layout layout, Address worker) {
-        ReplicaStatus replica = findReplica(layout, worker);
-        return replica != null && replica.loadingTimestamp() == 0 && isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
+        return isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
     }
 
     boolean isKeepingUp(Layout layout, Address worker) {

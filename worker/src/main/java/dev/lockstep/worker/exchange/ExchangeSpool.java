@@ -51,7 +51,7 @@ public final class ExchangeSpool {
     }
 
     /** Returns whether the disk has the space for {@code sizeBytes} more, and keeps up with the writes. */
-    boolean hasRoom(long sizeBytes) {
+    boolean hasCapacity(long sizeBytes) {
         long limitBytes = environment.getDisk().getFreeBytes() / (DISK_SHARE_DIVISOR - 1);
         return unwrittenBytes + sizeBytes <= MAX_UNWRITTEN_BYTES && storedBytes + sizeBytes <= limitBytes;
     }

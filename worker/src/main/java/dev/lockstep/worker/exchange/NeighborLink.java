@@ -21,7 +21,10 @@ import java.util.TreeSet;
  * <p>A message is retained until every replica has completed its timestamp. The same window therefore repairs a lost
  * message, feeds a replica that is catching up at its own pace, and limits what a paused replica is sent.
  *
- * <p>The messages after the newest checkpoint, and those that a live replica needs, are leased: when the heap's share is
+ * <p>Acknowledged messages after the newest checkpoint stay too, within {@code replayBytes}. A restarted replica, or a whole restarted
+ * group, then replays from that checkpoint while the other groups keep their state.
+ *
+ * <p>The unacknowledged messages after the newest checkpoint, and those that a live replica needs, are leased: when the heap's share is
  * exhausted, the oldest move to the disk instead of being discarded.
  */
 final class NeighborLink {
@@ -57,6 +60,7 @@ final class NeighborLink {
     private final ExchangeSpool spool;
     private final int groupIndex;
     private final long windowBytes;
+    private final long replayBytes;
     private final TreeMap<Round, RetainedMessage> entries = new TreeMap<>();
     private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
@@ -65,15 +69,23 @@ final class NeighborLink {
 
     private final Set<Long> loadedBatchTimestamps = new TreeSet<>();
     private long retainedAfterTimestamp;
+    private long checkpointTimestamp;
     private long nextSequence;
     private long nextOffsetBytes;
 
-    NeighborLink(Messenger messenger, ExchangeSpool spool, int groupIndex, long startTimestamp, long windowBytes) {
+    NeighborLink(
+            Messenger messenger,
+            ExchangeSpool spool,
+            int groupIndex,
+            long startTimestamp,
+            long windowBytes,
+            long replayBytes) {
         this.messenger = messenger;
         this.spool = spool;
         this.groupIndex = groupIndex;
         this.retainedAfterTimestamp = startTimestamp;
         this.windowBytes = windowBytes;
+        this.replayBytes = replayBytes;
     }
 
     /** A new replica is presumed to need everything that is retained, until it says otherwise. */
@@ -157,31 +169,41 @@ final class NeighborLink {
         return !responsive.isEmpty() && responsive.stream().allMatch(peer -> peer.retainedAfterTimestamp > timestamp);
     }
 
-    boolean retainsMessagesBefore(long timestamp) {
-        return !entries.isEmpty() && entries.firstKey().timestamp() < timestamp;
+    boolean hasUnacknowledgedMessagesBefore(long timestamp) {
+        Round first = entries.higherKey(Round.getEndOf(getAcknowledgedTimestamp()));
+        return first != null && first.timestamp() < timestamp;
+    }
+
+    private long getAcknowledgedTimestamp() {
+        long timestamp = Long.MAX_VALUE;
+        for (Peer peer : peers.values()) {
+            timestamp = Math.min(timestamp, peer.completedTimestamp);
+        }
+        return timestamp;
     }
 
     /** Frees the heap of the oldest messages if they precede {@code limitTimestamp}, and returns whether it did. */
-    boolean evictOldestMessages(long limitTimestamp, long checkpointTimestamp) {
-        if (!retainsMessagesBefore(limitTimestamp)) {
+    boolean evictOldestMessages(long limitTimestamp) {
+        if (entries.isEmpty() || entries.firstKey().timestamp() >= limitTimestamp) {
             return false;
         }
         long oldestTimestamp = entries.firstKey().timestamp();
-        if (oldestTimestamp <= getLeasedAfterTimestamp(checkpointTimestamp) || !trySpoolBatch(limitTimestamp)) {
+        if (oldestTimestamp <= getLeasedAfterTimestamp() || !trySpoolBatch(limitTimestamp)) {
             discardThrough(oldestTimestamp);
         }
         return true;
     }
 
-    /** Deletes the batches on the disk that are no longer leased. */
-    void discardUnleasedBatches(long checkpointTimestamp) {
-        Long timestamp = spooledBatches.floorKey(getLeasedAfterTimestamp(checkpointTimestamp));
+    /** Sets the timestamp of the newest checkpoint, and deletes the batches on the disk that are no longer leased. */
+    void setCheckpointTimestamp(long newCheckpointTimestamp) {
+        checkpointTimestamp = newCheckpointTimestamp;
+        Long timestamp = spooledBatches.floorKey(getLeasedAfterTimestamp());
         if (timestamp != null) {
             discardThrough(timestamp);
         }
     }
 
-    private long getLeasedAfterTimestamp(long checkpointTimestamp) {
+    private long getLeasedAfterTimestamp() {
         return peers.values().stream()
                 .filter(peer -> getNowMillis() - peer.leaseRenewalMillis < LEASE_MILLIS)
                 .mapToLong(peer -> peer.completedTimestamp)
@@ -201,7 +223,7 @@ final class NeighborLink {
             lastTimestamp = timestamp;
             sizeBytes += entry.getValue().message().bytes().length;
         }
-        if (!spool.hasRoom(sizeBytes)) {
+        if (!spool.hasCapacity(sizeBytes)) {
             return false;
         }
         Map<Round, RetainedMessage> messages = entries.headMap(Round.getEndOf(lastTimestamp));
@@ -210,14 +232,15 @@ final class NeighborLink {
         return true;
     }
 
-    /** Sends what the windows and the network's queues admit, and discards what every replica has acknowledged. */
+    /** Sends what the windows and the network's queues admit, and discards the acknowledged messages that are not kept for a replay. */
     void sendAndTrim() {
-        long acknowledgedTimestamp = Long.MAX_VALUE;
-        for (Peer peer : peers.values()) {
-            sendWindow(peer);
-            acknowledgedTimestamp = Math.min(acknowledgedTimestamp, peer.completedTimestamp);
+        peers.values().forEach(this::sendWindow);
+        long acknowledgedTimestamp = getAcknowledgedTimestamp();
+        discardThrough(Math.min(
+                acknowledgedTimestamp, spooledBatches.isEmpty() ? checkpointTimestamp : spooledBatches.lastKey()));
+        while (getRetainedBytes() > replayBytes && entries.firstKey().timestamp() <= acknowledgedTimestamp) {
+            discardThrough(entries.firstKey().timestamp());
         }
-        discardThrough(acknowledgedTimestamp);
         loadedBatchTimestamps.removeIf(this::tryUnloadBatch);
     }
 

@@ -3,7 +3,6 @@ package dev.lockstep.worker.history;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
@@ -18,12 +17,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One replica's feed history: the recent timestamps in memory, and sealed chunks in memory or in the blob store.
  *
- * <p>The replica that writes checkpoints uploads each chunk as it is sealed. The other keeps its chunks in memory, as
+ * <p>The replica that writes checkpoints uploads its chunks in compressed runs. The other keeps its chunks in memory, as
  * far as its budget allows, until a checkpoint lists the same timestamps. After a change of the group count, a group
  * also serves the chunks of some former groups, which cover the same timestamps for other shards.
  *
@@ -31,32 +31,34 @@ import org.jspecify.annotations.Nullable;
  * and by a bounded amount for each timestamp. An outage therefore does not count.
  */
 public final class FeedHistory {
-    private static final long CHUNK_BYTES = 4 << 20;
-    private static final int MAX_PARALLEL_CHUNK_COUNT = 8;
+    private static final long CHUNK_BYTES = HistorySection.BLOB_BYTES;
+    private static final int MAX_PAGE_CHUNK_COUNT = 8;
     private static final long RECENT_MILLIS = 45_000;
     private static final long MAX_SERVICE_MILLIS_PER_TIMESTAMP = 1_000;
-
-    private record UploadWaiter(long timestamp, Runnable listener) {}
 
     private final Clock clock;
     private final BlobAccess blobs;
     private final HistoryFilter filter;
     private final long budgetBytes;
-    private final Runnable uploadListener;
-    private final List<HistoryChunk> chunks = new ArrayList<>();
+    private final HistoryUploader uploader;
+    private final List<HistoryChunk> storedChunks = new ArrayList<>();
+
+    /** The consecutive chunks before the open one that are recent or unsaved. Reconnecting subscribers read these. */
     private final Deque<HistoryChunk> recentChunks = new ArrayDeque<>();
+
     private final List<CompletedTimestamp> openTimestamps = new ArrayList<>();
-    private RetentionPolicy policy = RetentionPolicy.of(Catalog.EMPTY, List.of());
+
     private long startTimestamp;
+
+    /** Where this group's history begins. After a split, other groups serve the timestamps before it. */
+    private long coverageStartTimestamp;
+
     private long completedTimestamp;
     private long serviceMillis;
     private long lastAppendMillis;
     private long openBytes;
     private long openDurationMillis;
-    private long unsavedBytes;
-    private boolean isWriter;
-    private boolean isUploading;
-    private @Nullable UploadWaiter waiter;
+    private long recentBytes;
 
     /** Keeps about {@code budgetBytes} of unsaved chunks, and runs {@code uploadListener} after each upload. */
     public FeedHistory(Clock clock, BlobAccess blobs, HistoryFilter filter, long budgetBytes, Runnable uploadListener) {
@@ -64,30 +66,36 @@ public final class FeedHistory {
         this.blobs = blobs;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
-        this.uploadListener = uploadListener;
+        this.uploader = new HistoryUploader(blobs, filter, budgetBytes, chunk -> {
+            storedChunks.add(chunk);
+            uploadListener.run();
+        });
         this.lastAppendMillis = clock.getMonotonicMillis();
     }
 
     public void setPolicy(RetentionPolicy newPolicy) {
-        policy = newPolicy;
+        uploader.setPolicy(newPolicy);
     }
 
     public void setWriter(boolean writesCheckpoints) {
-        isWriter = writesCheckpoints;
-        uploadNextSection();
+        uploader.setWriter(writesCheckpoints);
     }
 
     public long getUnsavedBytes() {
-        return unsavedBytes;
+        return uploader.getUnsavedBytes();
     }
 
     /** Returns whether uploads have fallen so far behind that no further timestamp may be computed. */
     public boolean isFull() {
-        return unsavedBytes > 2 * budgetBytes;
+        return getUnsavedBytes() > 2 * budgetBytes;
     }
 
     /** Adds the next timestamp, which has the deltas of all views. */
     public void append(CompletedTimestamp output) {
+        long sizeBytes = output.getSizeBytes();
+        if (openBytes + sizeBytes > CHUNK_BYTES) {
+            sealOpenChunk();
+        }
         long nowMillis = clock.getMonotonicMillis();
         long elapsedMillis = Math.min(
                 MAX_SERVICE_MILLIS_PER_TIMESTAMP,
@@ -97,63 +105,69 @@ public final class FeedHistory {
         serviceMillis += elapsedMillis;
         openDurationMillis += elapsedMillis;
         openTimestamps.add(output);
-        openBytes += output.getSizeBytes();
+        openBytes += sizeBytes;
         completedTimestamp = output.timestamp();
         if (openBytes >= CHUNK_BYTES) {
-            sealChunk();
+            sealOpenChunk();
         }
     }
 
     /** Ends the open chunk. Every replica does so at each checkpoint, so that no chunk spans one. */
     public void sealChunk() {
-        if (!openTimestamps.isEmpty()) {
-            chunks.add(HistoryChunk.seal(openTimestamps, openDurationMillis, serviceMillis, policy));
-            cacheChunk(chunks.getLast());
-            openTimestamps.clear();
-            openBytes = 0;
-            openDurationMillis = 0;
-            uploadNextSection();
-        }
+        uploader.addCheckpoint(completedTimestamp);
+        sealOpenChunk();
     }
 
     /** Uploads the sealed chunks and then lists them, without what has expired. Supersedes any earlier call. */
     public void saveManifest(Consumer<HistoryManifest> receiver) {
         long timestamp = completedTimestamp;
         long checkpointServiceMillis = serviceMillis;
-        waiter = new UploadWaiter(timestamp, () -> receiver.accept(describeChunks(timestamp, checkpointServiceMillis)));
-        uploadNextSection();
+        uploader.saveChunks(timestamp, () -> receiver.accept(describeChunks(timestamp, checkpointServiceMillis)));
     }
 
     /** Replaces the history up to {@code timestamp} by that of a complete checkpoint. */
     public void adoptCheckpoint(long timestamp, List<HistoryManifest> manifests) {
-        long checkpointServiceMillis = chunks.stream()
+        long checkpointServiceMillis = Stream.concat(storedChunks.stream(), recentChunks.stream())
                 .filter(chunk -> chunk.throughTimestamp() == timestamp)
                 .mapToLong(HistoryChunk::endServiceMillis)
                 .findFirst()
                 .orElse(serviceMillis);
-        chunks.removeIf(chunk -> chunk.throughTimestamp() <= timestamp);
+        storedChunks.removeIf(chunk -> chunk.throughTimestamp() <= timestamp);
         for (HistoryManifest manifest : manifests) {
             startTimestamp = Math.max(startTimestamp, manifest.startTimestamp());
-            manifest.chunks().forEach(chunk -> chunks.add(HistoryChunk.restore(chunk, checkpointServiceMillis)));
+            manifest.chunks().forEach(chunk -> storedChunks.add(HistoryChunk.restore(chunk, checkpointServiceMillis)));
         }
-        chunks.sort(Comparator.comparingLong(HistoryChunk::throughTimestamp));
+        storedChunks.sort(Comparator.comparingLong(HistoryChunk::throughTimestamp));
+        coverageStartTimestamp =
+                storedChunks.stream().mapToLong(HistoryChunk::afterTimestamp).reduce(timestamp, Math::min);
         completedTimestamp = Math.max(completedTimestamp, timestamp);
-        uploadNextSection();
+        uploader.markSaved(timestamp);
+        uploader.startUploadIfDue();
     }
 
-    /** Reads up to about {@code maxBytes} after {@code cursor}. Throws UNAVAILABLE if this replica has nothing after it. */
-    public CompletableFuture<HistoryPage> read(ViewSelection selection, long cursor, long maxBytes, boolean isForFeed) {
-        if (cursor >= completedTimestamp) {
+    /** Reads this group's share of {@code request}. Throws UNAVAILABLE if this replica has not computed it yet. */
+    public CompletableFuture<HistoryPage> readPage(HistoryRequest request) {
+        ViewSelection selection = request.selection();
+        long cursor = request.afterTimestamp();
+        long requiredTimestamp = Math.max(cursor + 1, request.mergedThroughTimestamp());
+        if (requiredTimestamp > completedTimestamp) {
             throw LockstepException.format(
-                    ErrorCode.UNAVAILABLE, "cursor=%d is not below completedTimestamp=%d", cursor, completedTimestamp);
+                    ErrorCode.UNAVAILABLE,
+                    "timestamp=%d is above completedTimestamp=%d",
+                    requiredTimestamp,
+                    completedTimestamp);
         }
-        if (isForFeed) {
+        if (request.isForFeed()) {
             checkRetention(selection.views(), cursor);
         }
         if (cursor < startTimestamp) {
             throw createExpiredError(cursor);
         }
-        return readChunks(selection, cursor, maxBytes);
+        long maxBytes = request.getShareBytes(1);
+        return request.mergedThroughTimestamp() == 0
+                ? readChunks(
+                        selection, cursor, maxBytes, Math.clamp(2 * maxBytes / CHUNK_BYTES, 1, MAX_PAGE_CHUNK_COUNT))
+                : mergeChunks(request, cursor, new DeltaMerger(selection, requiredTimestamp, maxBytes));
     }
 
     static LockstepException createExpiredError(long cursor) {
@@ -161,15 +175,21 @@ public final class FeedHistory {
                 ErrorCode.CURSOR_EXPIRED, "cursor=%d is older than the retained feed history", cursor);
     }
 
-    /** Gateways whose subscribers reconnect all read the recent chunks. These share their bytes with the unsaved ones. */
-    private void cacheChunk(HistoryChunk sealed) {
-        recentChunks.add(sealed.copyInMemory());
-        long sizeBytes =
-                recentChunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum();
-        while (!recentChunks.isEmpty()
-                && (sizeBytes > budgetBytes * 3 / 2
+    private void sealOpenChunk() {
+        if (openTimestamps.isEmpty()) {
+            return;
+        }
+        HistoryChunk sealed = HistoryChunk.seal(openTimestamps, openDurationMillis, serviceMillis);
+        openTimestamps.clear();
+        openBytes = 0;
+        openDurationMillis = 0;
+        recentChunks.add(sealed);
+        recentBytes += sealed.getMemoryBytes();
+        uploader.addChunk(sealed);
+        while (uploader.isSaved(recentChunks.element().throughTimestamp())
+                && (recentBytes > budgetBytes * 3 / 2
                         || serviceMillis - recentChunks.element().endServiceMillis() > RECENT_MILLIS)) {
-            sizeBytes -= recentChunks.remove().getMemoryBytes();
+            recentBytes -= recentChunks.remove().getMemoryBytes();
         }
     }
 
@@ -177,23 +197,36 @@ public final class FeedHistory {
         HistoryChunk first = Iterables.getFirst(findChunksAfter(cursor), null);
         if (first != null) {
             long ageMillis = first.getCursorAgeMillis(cursor, serviceMillis);
-            if (!Arrays.stream(views.ids()).allMatch(viewId -> policy.isRetained(viewId, cursor + 1, ageMillis))) {
+            if (!Arrays.stream(views.ids())
+                    .allMatch(viewId -> uploader.getPolicy().isRetained(viewId, cursor + 1, ageMillis))) {
                 throw createExpiredError(cursor);
             }
         }
     }
 
-    /** Reads, in parallel, as many consecutive chunks as {@code maxBytes} would hold if half of their rows are selected. */
-    private CompletableFuture<HistoryPage> readChunks(ViewSelection selection, long cursor, long maxBytes) {
-        int chunkCount = Math.clamp(2 * maxBytes / CHUNK_BYTES, 1, MAX_PARALLEL_CHUNK_COUNT);
+    /** Reads up to {@code chunkCount} chunks. A stored one may fill the page, so those are read one after another. */
+    private CompletableFuture<HistoryPage> readChunks(
+            ViewSelection selection, long cursor, long maxBytes, int chunkCount) {
+        if (chunkCount == 1 || isRecent(cursor)) {
+            return readInParallel(selection, cursor, maxBytes, chunkCount);
+        }
+        return readInParallel(selection, cursor, maxBytes, 1).thenCompose(page -> {
+            long next = page.throughTimestamp();
+            return 2 * page.getSizeBytes() > maxBytes || next < startTimestamp || next >= completedTimestamp
+                    ? CompletableFuture.completedFuture(page)
+                    : readChunks(selection, next, maxBytes - page.getSizeBytes(), chunkCount - 1)
+                            .thenApply(page::append);
+        });
+    }
+
+    private CompletableFuture<HistoryPage> readInParallel(
+            ViewSelection selection, long cursor, long maxBytes, int chunkCount) {
         List<CompletableFuture<HistoryPage>> reads = new ArrayList<>();
         List<Long> ends = new ArrayList<>();
         for (long start = cursor; start < completedTimestamp && reads.size() < chunkCount; start = ends.getLast()) {
             List<HistoryChunk> found = findChunksAfter(start);
-            reads.add(
-                    found.isEmpty()
-                            ? readOpenChunk(selection, start, maxBytes)
-                            : readSealedChunks(found, selection, start, maxBytes));
+            reads.add(fetchChunks(found, selection.views(), start)
+                    .thenCompose(decoder -> filter.selectRows(decoder, selection, maxBytes)));
             ends.add(found.stream()
                     .mapToLong(HistoryChunk::throughTimestamp)
                     .min()
@@ -208,20 +241,69 @@ public final class FeedHistory {
         });
     }
 
-    private CompletableFuture<HistoryPage> readSealedChunks(
-            List<HistoryChunk> found, ViewSelection selection, long cursor, long maxBytes) {
+    /** Adds one chunk after another to {@code merger}, from {@code cursor} on. */
+    private CompletableFuture<HistoryPage> mergeChunks(HistoryRequest request, long cursor, DeltaMerger merger) {
+        if (cursor >= request.mergedThroughTimestamp()) {
+            return filter.runTask(merger::buildPage);
+        }
+        if (cursor < startTimestamp) {
+            throw createExpiredError(cursor);
+        }
+        return fetchChunks(findChunksAfter(cursor), request.selection().views(), cursor)
+                .thenCompose(decoder -> filter.runTask(() -> {
+                    HistoryPage page = decoder.get();
+                    merger.addPage(page);
+                    return page.throughTimestamp();
+                }))
+                .thenCompose(next -> mergeChunks(request, next, merger));
+    }
+
+    /** Fetches the chunks that follow {@code cursor}, or the open one if there are none; see {@link HistoryChunk#fetch}. */
+    private CompletableFuture<Supplier<HistoryPage>> fetchChunks(List<HistoryChunk> found, ViewSet views, long cursor) {
+        checkContiguous(found, cursor);
+        if (found.isEmpty()) {
+            HistoryPage page = new HistoryPage(
+                    completedTimestamp,
+                    openTimestamps.stream()
+                            .filter(entry -> entry.timestamp() > cursor)
+                            .toList());
+            return CompletableFuture.completedFuture(() -> page);
+        }
         return Futures.collectAll(found.stream()
-                        .map(chunk -> chunk.fetch(blobs, selection.views(), cursor)
-                                .thenCompose(decoder -> filter.selectRows(decoder, selection, maxBytes)))
+                        .map(chunk -> chunk.fetch(blobs, views, cursor))
                         .toList())
-                .thenApply(HistoryPage::merge);
+                .thenApply(decoders -> () ->
+                        HistoryPage.merge(decoders.stream().map(Supplier::get).toList()));
+    }
+
+    /** Throws if reading {@code found}, or else the open chunk, would skip timestamps after {@code cursor}. */
+    private void checkContiguous(List<HistoryChunk> found, long cursor) {
+        long afterTimestamp = found.stream()
+                .mapToLong(HistoryChunk::afterTimestamp)
+                .min()
+                .orElseGet(() -> openTimestamps.isEmpty()
+                        ? completedTimestamp
+                        : openTimestamps.getFirst().previousTimestamp());
+        if (afterTimestamp > Math.max(cursor, coverageStartTimestamp)) {
+            throw LockstepException.format(
+                    ErrorCode.INTERNAL_ERROR,
+                    "the feed history has a gap from cursor=%d to timestamp=%d",
+                    cursor,
+                    afterTimestamp);
+        }
+    }
+
+    /** Returns whether this group's next chunk after {@code cursor} is in memory. */
+    private boolean isRecent(long cursor) {
+        return !recentChunks.isEmpty()
+                && recentChunks.element().afterTimestamp() <= Math.max(cursor, coverageStartTimestamp);
     }
 
     /** Returns the first chunk that ends after {@code cursor}, and those of other shards that overlap it. */
     private List<HistoryChunk> findChunksAfter(long cursor) {
-        boolean isRecent = !recentChunks.isEmpty() && recentChunks.element().afterTimestamp() <= cursor;
+
         List<HistoryChunk> found = new ArrayList<>();
-        for (HistoryChunk chunk : isRecent ? recentChunks : chunks) {
+        for (HistoryChunk chunk : isRecent(cursor) ? recentChunks : storedChunks) {
             if (chunk.throughTimestamp() > cursor
                     && (found.isEmpty()
                             || chunk.afterTimestamp() < found.getFirst().throughTimestamp())) {
@@ -231,20 +313,12 @@ public final class FeedHistory {
         return found;
     }
 
-    private CompletableFuture<HistoryPage> readOpenChunk(ViewSelection selection, long cursor, long maxBytes) {
-        HistoryPage page = new HistoryPage(
-                completedTimestamp,
-                openTimestamps.stream()
-                        .filter(entry -> entry.timestamp() > cursor)
-                        .toList());
-        return filter.selectRows(() -> page, selection, maxBytes);
-    }
-
     private HistoryManifest describeChunks(long timestamp, long checkpointServiceMillis) {
         long manifestStart = startTimestamp;
         List<HistoryManifest.Chunk> stored = new ArrayList<>();
-        for (HistoryChunk chunk : Iterables.filter(chunks, candidate -> candidate.throughTimestamp() <= timestamp)) {
-            HistoryManifest.Chunk description = chunk.describe(checkpointServiceMillis, policy);
+        for (HistoryChunk chunk :
+                Iterables.filter(storedChunks, candidate -> candidate.throughTimestamp() <= timestamp)) {
+            HistoryManifest.Chunk description = chunk.describe(checkpointServiceMillis, uploader.getPolicy());
             if (stored.isEmpty()
                     && description.sections().stream()
                             .allMatch(section -> section.blobs().isEmpty())) {
@@ -254,34 +328,5 @@ public final class FeedHistory {
             }
         }
         return new HistoryManifest(manifestStart, stored);
-    }
-
-    /** Uploads the oldest unsaved section if one is due, and notifies the waiter once its chunks are saved. */
-    private void uploadNextSection() {
-        HistorySection oldest = null;
-        long oldestTimestamp = Long.MAX_VALUE;
-        unsavedBytes = 0;
-        for (HistoryChunk chunk : chunks.reversed()) {
-            for (HistorySection section : chunk.sections()) {
-                if (section.getUnsavedBytes() > 0) {
-                    unsavedBytes += section.getUnsavedBytes();
-                    oldest = section;
-                    oldestTimestamp = chunk.throughTimestamp();
-                }
-            }
-        }
-        UploadWaiter current = waiter;
-        if (current != null && current.timestamp < oldestTimestamp) {
-            waiter = null;
-            current.listener.run();
-        }
-        if (oldest != null && !isUploading && (isWriter || waiter != null || unsavedBytes > budgetBytes)) {
-            isUploading = true;
-            oldest.upload(blobs, () -> {
-                isUploading = false;
-                uploadNextSection();
-                uploadListener.run();
-            });
-        }
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.worker.history;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.worker.history.SectionCodec.Block;
+import dev.lockstep.worker.history.SectionCodec.EncodedSection;
 import dev.lockstep.worker.history.SectionCodec.Header;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSet;
@@ -37,20 +38,33 @@ record HistoryChunk(
 
     private record FetchedSection(Header header, Map<Integer, ByteReader> blocksByView) {}
 
-    static HistoryChunk seal(
-            List<CompletedTimestamp> timestamps, long durationMillis, long endServiceMillis, RetentionPolicy policy) {
-        List<ViewSet> separateSets = policy.getSeparateViewSets();
-        List<HistorySection> sections = new ArrayList<>();
-        separateSets.forEach(
-                views -> sections.add(new HistorySection(views, SectionCodec.encode(timestamps, views::contains))));
-        IntPredicate isOther =
-                viewId -> separateSets.isEmpty() || separateSets.stream().noneMatch(views -> views.contains(viewId));
-        sections.add(new HistorySection(ViewSet.EMPTY, SectionCodec.encode(timestamps, isOther)));
+    /** Returns a chunk in memory, with one plain section. */
+    static HistoryChunk seal(List<CompletedTimestamp> timestamps, long durationMillis, long endServiceMillis) {
         return new HistoryChunk(
                 timestamps.getFirst().previousTimestamp(),
                 timestamps.getLast().timestamp(),
                 durationMillis,
                 endServiceMillis,
+                Integer.MAX_VALUE,
+                List.of(new HistorySection(ViewSet.EMPTY, SectionCodec.encode(timestamps))));
+    }
+
+    /** Joins consecutive results of {@link #seal} into a chunk to upload. Any thread may call it. */
+    static HistoryChunk compress(List<HistoryChunk> run, RetentionPolicy policy, BlockCompressor compressor) {
+        List<EncodedSection> plain = run.stream()
+                .map(chunk -> chunk.sections.getFirst().getEncoded())
+                .toList();
+        List<ViewSet> separateSets = policy.getSeparateViewSets();
+        List<HistorySection> sections = new ArrayList<>();
+        separateSets.forEach(views ->
+                sections.add(new HistorySection(views, SectionCodec.compress(plain, views::contains, compressor))));
+        IntPredicate isOther = viewId -> separateSets.stream().noneMatch(views -> views.contains(viewId));
+        sections.add(new HistorySection(ViewSet.EMPTY, SectionCodec.compress(plain, isOther, compressor)));
+        return new HistoryChunk(
+                run.getFirst().afterTimestamp,
+                run.getLast().throughTimestamp,
+                run.stream().mapToLong(HistoryChunk::durationMillis).sum(),
+                run.getLast().endServiceMillis,
                 policy.getViewIdLimit(),
                 sections);
     }
@@ -64,14 +78,6 @@ record HistoryChunk(
                 serviceMillis - stored.ageMillis(),
                 stored.viewIdLimit(),
                 stored.sections().stream().map(HistorySection::new).toList());
-    }
-
-    /** See {@link HistorySection#copyInMemory}. */
-    HistoryChunk copyInMemory() {
-        List<HistorySection> copies =
-                sections.stream().map(HistorySection::copyInMemory).toList();
-        return new HistoryChunk(
-                afterTimestamp, throughTimestamp, durationMillis, endServiceMillis, viewIdLimit, copies);
     }
 
     long getMemoryBytes() {
@@ -137,8 +143,7 @@ record HistoryChunk(
         int startIndex = (int)
                 timestamps.stream().filter(entry -> entry.timestamp() <= cursor).count();
         for (FetchedSection section : fetched) {
-            section.blocksByView.forEach(
-                    (viewId, block) -> SectionCodec.decodeBlock(viewId, block, timestamps, startIndex));
+            SectionCodec.decodeBlocks(section.header, section.blocksByView, timestamps, startIndex);
         }
         return new HistoryPage(throughTimestamp, timestamps.subList(startIndex, timestamps.size()));
     }

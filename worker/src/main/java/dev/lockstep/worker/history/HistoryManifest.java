@@ -1,6 +1,7 @@
 package dev.lockstep.worker.history;
 
 import dev.lockstep.log.BlobId;
+import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.output.ViewSet;
 import java.util.List;
 
@@ -26,8 +27,16 @@ public record HistoryManifest(long startTimestamp, List<Chunk> chunks) {
             int viewIdLimit,
             List<Section> sections) {}
 
-    /** Views that expire together. The bytes are split over {@code blobs}, of which an expired section has none. */
-    public record Section(ViewSet views, int headerBytes, List<BlobId> blobs) {}
+    /**
+     * Views that expire together. The bytes are split over {@code blobs}, of which an expired section has none.
+     *
+     * @param blobBytes the size of each blob but the last; 0 in the data of release 0.1.0
+     */
+    public record Section(
+            ViewSet views,
+            int headerBytes,
+            List<BlobId> blobs,
+            @Tag(4) int blobBytes) {}
 
     public List<BlobId> getBlobs() {
         return chunks.stream()

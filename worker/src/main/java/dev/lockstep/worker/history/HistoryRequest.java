@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * Asks the head of {@code range} for about {@code maxBytes} of history, and for at least one timestamp.
  *
  * @param isForFeed whether the views' retention applies; {@code AS OF} reads may use whatever is still stored
+ * @param mergedThroughTimestamp unless 0, asks for exactly the timestamps up to this one, with all deltas summed in the last
  */
 public record HistoryRequest(
         long generation,
@@ -24,7 +25,8 @@ public record HistoryRequest(
         long afterTimestamp,
         long maxBytes,
         boolean isForFeed,
-        long hedgeDelayMillis) {
+        long hedgeDelayMillis,
+        long mergedThroughTimestamp) {
     public static final RpcType<HistoryRequest, HistoryPage> TYPE =
             RpcType.of(330, Lane.BULK, HistoryRequest.class, HistoryPage.class);
 
@@ -46,11 +48,13 @@ public record HistoryRequest(
                     afterTimestamp,
                     getShareBytes(part.count()),
                     isForFeed,
-                    hedgeDelayMillis);
+                    hedgeDelayMillis,
+                    mergedThroughTimestamp);
             pages.add(caller.call(layout.getReplicas(part.head()), TYPE, request, Duration.ofMillis(hedgeDelayMillis)));
         }
         return Futures.collectAll(pages)
-                .thenApply(results -> HistoryPage.merge(results).truncate(maxBytes));
+                .thenApply(results ->
+                        HistoryPage.merge(results).truncate(mergedThroughTimestamp == 0 ? maxBytes : Long.MAX_VALUE));
     }
 
     /** Returns the bytes that {@code groupCount} of the range's groups may contribute. */

@@ -20,16 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes of one {@link SectionCodec section}: in memory until they are uploaded, and in the blob store afterward. */
 final class HistorySection {
-    private static final int BLOB_BYTES = 8 << 20;
+    /** Just under a power of two, so that an array of about this size fills whole regions of the heap. */
+    static final int BLOB_BYTES = (4 << 20) - 4096;
+
+    private static final int RELEASED_BLOB_BYTES = 8 << 20;
 
     private final ViewSet views;
     private final int headerBytes;
+    private final int blobBytes;
     private final List<BlobId> blobs;
     private byte @Nullable [] bytes;
 
     HistorySection(ViewSet views, EncodedSection encoded) {
         this.views = views;
         this.headerBytes = encoded.headerBytes();
+        this.blobBytes = BLOB_BYTES;
         this.blobs = new ArrayList<>();
         this.bytes = encoded.bytes();
     }
@@ -37,12 +42,13 @@ final class HistorySection {
     HistorySection(HistoryManifest.Section stored) {
         this.views = stored.views();
         this.headerBytes = stored.headerBytes();
+        this.blobBytes = stored.blobBytes() == 0 ? RELEASED_BLOB_BYTES : stored.blobBytes();
         this.blobs = stored.blobs();
     }
 
-    /** Returns a section that shares this one's bytes, which must not be uploaded yet, and keeps them. */
-    HistorySection copyInMemory() {
-        return new HistorySection(views, new EncodedSection(requireNonNull(bytes), headerBytes));
+    /** Returns the bytes of a section that is not uploaded. */
+    EncodedSection getEncoded() {
+        return new EncodedSection(requireNonNull(bytes), headerBytes);
     }
 
     ViewSet getViews() {
@@ -60,7 +66,7 @@ final class HistorySection {
     /** Describes an uploaded section, as expired unless {@code isNeeded}. */
     HistoryManifest.Section describe(boolean isNeeded) {
         checkState(bytes == null, "the section has not been uploaded");
-        return new HistoryManifest.Section(views, headerBytes, isNeeded ? blobs : List.of());
+        return new HistoryManifest.Section(views, headerBytes, isNeeded ? blobs : List.of(), blobBytes);
     }
 
     /** Uploads one blob after the other, frees the memory and runs {@code listener}. Call it once. */
@@ -92,8 +98,8 @@ final class HistorySection {
         }
         List<CompletableFuture<byte[]>> pieces = new ArrayList<>();
         for (int start = offset; start < offset + length; ) {
-            int pieceLength = Math.min(offset + length - start, BLOB_BYTES - start % BLOB_BYTES);
-            pieces.add(access.read(new BlobSlice(blobs.get(start / BLOB_BYTES), start % BLOB_BYTES, pieceLength)));
+            int pieceLength = Math.min(offset + length - start, blobBytes - start % blobBytes);
+            pieces.add(access.read(new BlobSlice(blobs.get(start / blobBytes), start % blobBytes, pieceLength)));
             start += pieceLength;
         }
         return Futures.collectAll(pieces)

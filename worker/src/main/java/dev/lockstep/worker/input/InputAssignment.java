@@ -14,15 +14,19 @@ import java.util.stream.Stream;
  * <p>The segments are cut into runs of nearly equal bytes, one for each shard. Runs are contiguous, so that neighbors
  * in a blob are fetched together, and rotate with the timestamp, so that small timestamps load all shards evenly.
  * The input of a large timestamp is first cut into parts, which are read and routed one after the other.
+ *
+ * <p>The large chunks of one transaction instead go to the groups in turn, so that their shards are known before the commit.
  */
 final class InputAssignment {
+    static final int MIN_STAGED_CHUNK_BYTES = 8 << 10;
+
     private static final long PART_BYTES_PER_GROUP = 16 << 20;
 
     /** Bounds what one worker receives if all keys of a part are its own. */
     private static final long MAX_PART_BYTES = 64 << 20;
 
     /** A segment, with its position in the timestamp and the number of its leading transactions to skip. */
-    record AssignedSegment(int shardIndex, int order, BlobSlice slice, int skipCount) {}
+    record AssignedSegment(int shardIndex, int order, BlobSlice slice, int skipCount, boolean isStaged) {}
 
     private InputAssignment() {}
 
@@ -40,17 +44,30 @@ final class InputAssignment {
         long offsetBytes = 0;
         int order = 0;
         for (InputEntry entry : record.entries()) {
-            for (BlobSlice slice : entry.chunks()) {
+            List<BlobSlice> chunks = entry.chunks();
+            for (int index = 0; index < chunks.size(); index++) {
+                BlobSlice slice = chunks.get(index);
+                boolean isStaged =
+                        entry.transactionCount() == 1 && chunks.size() > 1 && slice.length() >= MIN_STAGED_CHUNK_BYTES;
                 long run = (offsetBytes + slice.length() / 2) * shardCount * partCount / totalBytes;
-                int shard = (int) ((run + rotation) % shardCount);
+                int shard = isStaged
+                        ? assignStagedChunk(chunks.getFirst(), index, shardCount / ownedCount, ownedCount)
+                        : (int) ((run + rotation) % shardCount);
                 if (shard >= firstShard && shard < firstShard + ownedCount) {
                     parts.get((int) (run / shardCount))
-                            .add(new AssignedSegment(shard, order, slice, entry.skipCount()));
+                            .add(new AssignedSegment(shard, order, slice, entry.skipCount(), isStaged));
                 }
                 offsetBytes += slice.length();
                 order++;
             }
         }
         return parts;
+    }
+
+    /** Returns the shard of the chunk at {@code chunkIndex} of the transaction that begins with {@code firstChunk}. */
+    static int assignStagedChunk(BlobSlice firstChunk, int chunkIndex, int groupCount, int shardsPerGroup) {
+        long hash = Hashing.combine(Hashing.SEED, firstChunk.blob().uniqueId() + firstChunk.offset());
+        int position = Hashing.getRangeIndex(hash, groupCount * shardsPerGroup) + chunkIndex;
+        return position % groupCount * shardsPerGroup + position / groupCount % shardsPerGroup;
     }
 }

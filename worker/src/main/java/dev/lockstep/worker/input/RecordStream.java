@@ -38,7 +38,9 @@ public final class RecordStream implements AutoCloseable {
     private final int groupIndex;
     private final Runnable listener;
     private Consumer<StoredCatalog> catalogListener = _ -> {};
+    private Consumer<TimestampRecord> proposalListener = _ -> {};
     private final Cancellable subscription;
+    private final Cancellable proposalSubscription;
     private final TreeMap<Long, TimestampRecord> recordsByPrevious = new TreeMap<>();
     private List<Address> children;
     private long deliveredTimestamp;
@@ -67,6 +69,12 @@ public final class RecordStream implements AutoCloseable {
         this.latestTimestamp = startTimestamp;
         this.nextFetchMillis = getNowMillis();
         this.subscription = GroupTree.isRoot(groupIndex) ? sequencers.followRecords(this::handleRecord) : () -> {};
+        this.proposalSubscription = sequencers.followProposals(this::handleProposal);
+    }
+
+    /** Passes to {@code receiver} the proposals that follow the last delivered record. They are not committed. */
+    void setProposalListener(Consumer<TimestampRecord> receiver) {
+        proposalListener = receiver;
     }
 
     /** Passes each catalog change to {@code receiver} as it arrives, which may be long before its delivery. */
@@ -115,6 +123,13 @@ public final class RecordStream implements AutoCloseable {
     @Override
     public void close() {
         subscription.cancel();
+        proposalSubscription.cancel();
+    }
+
+    private void handleProposal(TimestampRecord proposal) {
+        if (proposal.previousTimestamp() == deliveredTimestamp) {
+            proposalListener.accept(proposal);
+        }
     }
 
     private void forwardRecord(TimestampRecord record) {

@@ -1,6 +1,7 @@
 package dev.lockstep.worker.output;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ValuePool;
@@ -22,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * selections name it, and each of them gets its rows of all shards as one delta. One thread owns an instance.
  */
 public final class DeltaSplitter {
-    /** Most rows have no receiver, and a sparse table rejects them in one probe. */
-    private static final float KEY_LOAD_FACTOR = 0.25f;
 
     private static final int MAX_RETAINED_ROW_COUNT = 1 << 14;
+
+    private static final int MAX_JOINED_BYTES = 64 << 10;
 
     private record KeyedTarget(int selectionIndex, LongSet hashes) {}
 
@@ -34,8 +35,7 @@ public final class DeltaSplitter {
         final int viewId;
         final int columnIndex;
         final List<KeyedTarget> targets = new ArrayList<>();
-        final LongSet allHashes = new LongOpenHashSet(2, KEY_LOAD_FACTOR);
-        final List<byte[]> pendingDeltas = new ArrayList<>();
+        final LongSet allHashes = new LongOpenHashSet(2, DeltaScanner.KEY_LOAD_FACTOR);
 
         Scan(int viewId, int columnIndex) {
             this.viewId = viewId;
@@ -43,7 +43,7 @@ public final class DeltaSplitter {
         }
     }
 
-    private record Route(IntArrayList wholeTargets, List<Scan> scans) {}
+    private record Route(IntArrayList wholeTargets, List<Scan> scans, List<ViewDelta> pendingDeltas) {}
 
     private final Int2ObjectOpenHashMap<Route> routesByViewId = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Batch[]> scratchByColumnCount = new Int2ObjectOpenHashMap<>();
@@ -67,30 +67,32 @@ public final class DeltaSplitter {
         List<List<ViewDelta>> results = Stream.<List<ViewDelta>>generate(ArrayList::new)
                 .limit(selectionCount)
                 .toList();
-        List<Scan> pendingScans = new ArrayList<>();
+        List<Route> pendingRoutes = new ArrayList<>();
         for (ViewDelta delta : deltas) {
             Route route = routesByViewId.get(delta.viewId());
             if (route == null) {
                 continue;
             }
-            for (int index = 0; index < route.wholeTargets.size(); index++) {
-                results.get(route.wholeTargets.getInt(index)).add(delta);
+            if (route.pendingDeltas.isEmpty()) {
+                pendingRoutes.add(route);
             }
-            for (Scan scan : route.scans) {
-                if (scan.pendingDeltas.isEmpty()) {
-                    pendingScans.add(scan);
-                }
-                scan.pendingDeltas.add(delta.bytes());
-            }
+            route.pendingDeltas.add(delta);
         }
-        pendingScans.forEach(scan -> runScan(scan, results));
+        for (Route route : pendingRoutes) {
+            List<ViewDelta> whole = route.wholeTargets.isEmpty() ? List.of() : joinSmallDeltas(route.pendingDeltas);
+            for (int index = 0; index < route.wholeTargets.size(); index++) {
+                results.get(route.wholeTargets.getInt(index)).addAll(whole);
+            }
+            route.scans.forEach(scan -> runScan(scan, route.pendingDeltas, results));
+            route.pendingDeltas.clear();
+        }
         pool.sweep();
         return results;
     }
 
     private void addTarget(int selectionIndex, int viewId, ViewSelection.@Nullable Keys keys) {
-        Route route =
-                routesByViewId.computeIfAbsent(viewId, (int _) -> new Route(new IntArrayList(), new ArrayList<>()));
+        Route route = routesByViewId.computeIfAbsent(
+                viewId, (int _) -> new Route(new IntArrayList(), new ArrayList<>(), new ArrayList<>()));
         if (keys == null) {
             route.wholeTargets.add(selectionIndex);
             return;
@@ -104,12 +106,30 @@ public final class DeltaSplitter {
         scan.allHashes.addAll(LongArrayList.wrap(keys.hashes()));
     }
 
-    private void runScan(Scan scan, List<List<ViewDelta>> results) {
-        Batch[] scratch = getScratch(DeltaScanner.getColumnCount(scan.pendingDeltas.getFirst()));
+    /** Joins the deltas of one view unless they are large, since each costs a receiver as much as a kilobyte of rows. */
+    private static List<ViewDelta> joinSmallDeltas(List<ViewDelta> deltas) {
+        byte[][] parts = new byte[deltas.size()][];
+        long sizeBytes = 0;
+        int rowCount = 0;
+        long checksum = 0;
+        for (int index = 0; index < parts.length; index++) {
+            parts[index] = deltas.get(index).bytes();
+            sizeBytes += parts[index].length;
+            rowCount += deltas.get(index).rowCount();
+            checksum += deltas.get(index).checksum();
+        }
+        return parts.length == 1 || sizeBytes > MAX_JOINED_BYTES
+                ? deltas
+                : List.of(new ViewDelta(deltas.getFirst().viewId(), rowCount, checksum, Bytes.concat(parts)));
+    }
+
+    private void runScan(Scan scan, List<ViewDelta> deltas, List<List<ViewDelta>> results) {
+        Batch[] scratch =
+                getScratch(DeltaScanner.getColumnCount(deltas.getFirst().bytes()));
         Batch matches = scratch[0];
         matches.clear();
-        scan.pendingDeltas.forEach(delta -> scanner.appendMatches(delta, scan.columnIndex, scan.allHashes, matches));
-        scan.pendingDeltas.clear();
+        deltas.forEach(delta -> scanner.appendMatches(delta.bytes(), scan.columnIndex, scan.allHashes, matches));
+
         for (KeyedTarget target : scan.targets) {
             Batch rows = scan.targets.size() == 1
                     ? matches

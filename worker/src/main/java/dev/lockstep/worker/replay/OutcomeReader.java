@@ -32,7 +32,8 @@ public record OutcomeReader(ReplicaCaller caller, Supplier<@Nullable Layout> ser
                         afterTimestamp,
                         MAX_PAGE_BYTES,
                         false,
-                        HEDGE_DELAY_MILLIS)
+                        HEDGE_DELAY_MILLIS,
+                        0)
                 .gatherPages(caller, layout, range.split(layout.getGroupCount()), List.of());
     }
 }

@@ -9,6 +9,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.storage.BlobAccess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /**
  * Serves reads of tables at timestamps before the checkpoint that the replicas restored. The first read starts a
@@ -31,6 +33,9 @@ public final class ReplayService {
     /** Each table that is rebuilt is a further copy in the worker's memory budget. */
     private static final int MAX_TABLE_COUNT = 4;
 
+    /** The limit while half of the memory budget is free. A table counts once for each checkpoint that it is rebuilt from. */
+    private static final int MAX_TABLE_COUNT_WITH_FREE_MEMORY = 64;
+
     /** A table that nobody has read for this long gives way to another. */
     private static final long MIN_EVICTION_IDLE_MILLIS = 1_000;
 
@@ -42,6 +47,7 @@ public final class ReplayService {
     private final SequencerClient sequencers;
     private final OutcomeReader outcomes;
     private final SharedInput input;
+    private final Supplier<PartAccess> partAccessFactory;
     private final MemoryBudget memoryBudget;
     private final int threadCount;
     private final List<Executor> executors = new ArrayList<>();
@@ -52,12 +58,14 @@ public final class ReplayService {
             Messenger messenger,
             SequencerClient sequencers,
             OutcomeReader outcomes,
+            Supplier<PartAccess> partAccessFactory,
             MemoryBudget memoryBudget,
             int threadCount) {
         this.environment = messenger.getEnvironment();
         this.sequencers = sequencers;
         this.outcomes = outcomes;
         this.input = new SharedInput(new BlobAccess(environment, sequencers.getLogClient()));
+        this.partAccessFactory = partAccessFactory;
         this.memoryBudget = memoryBudget;
         this.threadCount = threadCount;
         messenger.register(ReplayRead.TYPE, (_, read) -> readPage(read));
@@ -81,6 +89,7 @@ public final class ReplayService {
                                 sequencers,
                                 outcomes,
                                 input,
+                                partAccessFactory.get(),
                                 getExecutor(key.shardIndex),
                                 ShardConfiguration.of(key.shardIndex, key.shardCount, memoryBudget),
                                 key.table.tableId,
@@ -92,7 +101,10 @@ public final class ReplayService {
     private void admitTable(TableKey table) {
         Map<TableKey, Long> idleMillisByTable = new LinkedHashMap<>();
         replays.forEach((key, replay) -> idleMillisByTable.merge(key.table, replay.getIdleMillis(), Math::min));
-        if (idleMillisByTable.size() < MAX_TABLE_COUNT || idleMillisByTable.containsKey(table)) {
+        int maxTableCount = memoryBudget.getResidentBytes() < memoryBudget.getLimitBytes() / 2
+                ? MAX_TABLE_COUNT_WITH_FREE_MEMORY
+                : MAX_TABLE_COUNT;
+        if (idleMillisByTable.size() < maxTableCount || idleMillisByTable.containsKey(table)) {
             return;
         }
         Map.Entry<TableKey, Long> oldest = Collections.max(idleMillisByTable.entrySet(), Map.Entry.comparingByValue());
@@ -100,7 +112,7 @@ public final class ReplayService {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
                     "the worker is rebuilding its limit of %d tables for AS OF reads",
-                    MAX_TABLE_COUNT);
+                    maxTableCount);
         }
         closeReplays((key, _) -> key.table.equals(oldest.getKey()));
     }

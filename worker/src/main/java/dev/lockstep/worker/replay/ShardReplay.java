@@ -23,6 +23,7 @@ import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.checkpoint.GroupManifest;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.checkpoint.PartPipeline;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.rpc.Futures;
@@ -57,6 +58,7 @@ final class ShardReplay {
     private final SharedInput input;
     private final Executor executor;
     private final BlobAccess blobs;
+    private final PartAccess partAccess;
 
     private long appliedTimestamp;
     private long targetTimestamp;
@@ -75,6 +77,7 @@ final class ShardReplay {
             SequencerClient sequencers,
             OutcomeReader outcomes,
             SharedInput input,
+            PartAccess partAccess,
             Executor executor,
             ShardConfiguration configuration,
             int tableId,
@@ -83,6 +86,7 @@ final class ShardReplay {
         this.sequencers = sequencers;
         this.outcomes = outcomes;
         this.input = input;
+        this.partAccess = partAccess;
         this.executor = executor;
         this.blobs = new BlobAccess(environment, sequencers.getLogClient());
         this.appliedTimestamp = base.timestamp();
@@ -138,6 +142,7 @@ final class ShardReplay {
     void close() {
         isClosed = true;
         blobs.close();
+        partAccess.close();
         executor.execute(this::freeState);
     }
 
@@ -150,10 +155,10 @@ final class ShardReplay {
 
     private void restoreTable(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
         submitTask(() -> {
-            table = new TableReplay(configuration, tableId, manifests);
+            table = new TableReplay(configuration.withPartSource(partAccess), tableId, manifests);
             List<CheckpointManifest.Part> parts = table.getParts();
-            return () ->
-                    PartPipeline.loadParts(blobs, parts, READ_AHEAD_PART_COUNT, this::loadPart, this::finishRestore);
+            return () -> PartPipeline.loadParts(
+                    partAccess, parts, READ_AHEAD_PART_COUNT, this::loadPart, this::finishRestore);
         });
     }
 

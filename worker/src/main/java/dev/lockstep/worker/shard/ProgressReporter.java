@@ -1,73 +1,64 @@
 package dev.lockstep.worker.shard;
 
-import dev.lockstep.transport.Cancellable;
+import dev.lockstep.sequencer.RecentMedian;
+import dev.lockstep.sequencer.StepTiming;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
+import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
-import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
- * Tells the sequencers when to issue the next timestamp, so that its input arrives as the current step ends. Earlier,
- * that input would wait in a queue; later, the shards would be idle.
- *
- * <p>The report is never sent before the step's first exchange has ended, because the wait for the slowest group's input
- * cannot be predicted. After that exchange, it precedes the expected end of the step by the recent lead time: the time from a
- * report until the next input is complete.
+ * Reports each step to the sequencers, which pace the timestamps by its {@link StepTiming}. The report follows the step's
+ * first exchange, which proves that every group has its input. A step that ends well before the leader expects it to is
+ * reported again.
  */
 public final class ProgressReporter {
-    /** Receives one report for each step. */
-    public interface Receiver {
-        void reportProgress(long completedTimestamp, long readyTimestamp);
-    }
+    /** A smaller gain is not worth a message from each reporting worker. */
+    private static final long MIN_EARLINESS_MICROS = 10_000;
 
-    private final Environment environment;
-    private final Receiver receiver;
-    private final MovingAverage remainingNanos = new MovingAverage();
-    private final MovingAverage leadNanos = new MovingAverage();
-    private Cancellable timer = () -> {};
+    private final Clock clock;
+    private final RecentMedian serviceMicros = new RecentMedian();
+    private final Consumer<Progress> receiver;
+    private final Map<Long, Long> inputNanosByTimestamp = new HashMap<>();
     private long completedTimestamp;
-    private long readyTimestamp;
-    private long inputTimestamp;
-    private long exchangedNanos;
-    private long reportNanos;
+    private long startedTimestamp;
+    private long startedNanos;
+    private long completedNanos;
 
-    public ProgressReporter(Environment environment, Receiver receiver) {
-        this.environment = environment;
+    public ProgressReporter(Environment environment, Consumer<Progress> receiver) {
+        this.clock = environment.getClock();
         this.receiver = receiver;
+        this.startedNanos = clock.getNanos();
+        this.completedNanos = startedNanos;
     }
 
-    /** Notes that the input of {@code timestamp} is complete. Idempotent. */
-    public void handleInput(long timestamp, long previousTimestamp) {
-        if (timestamp > inputTimestamp && readyTimestamp > 0) {
-            leadNanos.addSample(previousTimestamp == readyTimestamp ? getNanos() - reportNanos : 0);
-        }
-        inputTimestamp = timestamp;
+    /** Notes that the input of timestamp has been complete since inputNanos. Idempotent. */
+    public void handleInput(long timestamp, long inputNanos) {
+        inputNanosByTimestamp.put(timestamp, inputNanos);
     }
 
     void handleFirstExchange(long timestamp) {
-        exchangedNanos = getNanos();
-        long delayNanos = remainingNanos.getAverage() - leadNanos.getAverage();
-        if (delayNanos > 0) {
-            timer = environment.getScheduler().schedule(Duration.ofNanos(delayNanos), () -> sendReport(timestamp));
-        } else {
-            sendReport(timestamp);
-        }
+        long nowNanos = clock.getNanos();
+        long inputNanos = Objects.requireNonNullElse(inputNanosByTimestamp.remove(timestamp), nowNanos);
+        long previousEndNanos = completedTimestamp == startedTimestamp ? completedNanos : nowNanos;
+        long idleNanos = Math.max(0, inputNanos - previousEndNanos);
+        long queueNanos = Math.max(0, previousEndNanos - inputNanos);
+        StepTiming timing = new StepTiming((nowNanos - startedNanos - idleNanos) / 1_000, queueNanos / 1_000);
+        serviceMicros.addSample(timing.serviceMicros());
+        startedTimestamp = timestamp;
+        startedNanos = nowNanos;
+        receiver.accept(new Progress(completedTimestamp, timestamp, timing));
     }
 
     void handleStepEnd(long timestamp) {
-        remainingNanos.addSample(getNanos() - exchangedNanos);
         completedTimestamp = timestamp;
-        timer.cancel();
-        sendReport(timestamp);
-    }
-
-    private void sendReport(long timestamp) {
-        if (timestamp > readyTimestamp) {
-            readyTimestamp = timestamp;
-            reportNanos = getNanos();
-            receiver.reportProgress(completedTimestamp, timestamp);
+        completedNanos = clock.getNanos();
+        if (timestamp == startedTimestamp
+                && serviceMicros.getMedian() - (completedNanos - startedNanos) / 1_000 >= MIN_EARLINESS_MICROS) {
+            receiver.accept(new Progress(timestamp, timestamp, StepTiming.ZERO));
         }
-    }
-
-    private long getNanos() {
-        return environment.getClock().getNanos();
     }
 }

@@ -73,8 +73,9 @@ public final class ReplicaSupervisor implements ShardSupervisor {
         if (newTopology.version() > topology.version()) {
             topology = newTopology;
             sealedTimestamp = topology.getSeal().timestamp();
-            if (!committedFailures.equals(topology.viewFailures())) {
-                committedFailures = topology.viewFailures();
+            List<ViewFailure> failures = topology.listViewFailures(generation);
+            if (!committedFailures.equals(failures)) {
+                committedFailures = failures;
                 listener.resumeShards();
             }
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -15,17 +16,15 @@ import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.state.checkpoint.PartQueue;
 import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.transport.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,45 +39,50 @@ import org.slf4j.LoggerFactory;
  * <p>Steps have priority. Reads run between steps: without limit while no step waits, and otherwise for a fraction of the
  * last step's duration, so that they never starve. Checkpoint slices also use the waits between the stages of a step.
  *
- * <p>After a restore, deferred parts load between the steps, like reads. A stage that needs them is blocked while they load. The
- * result of a stage is likewise blocked while a failure that the shard has proposed is undecided.
+ * <p>A stage that needs offloaded rows blocks the thread while they are read. The result of a stage is
+ * held back while a failure that the shard has proposed is undecided.
  */
 public final class ShardThread {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardThread.class);
     private static final int READ_SHARE_DIVISOR = 5;
     private static final long MIN_READ_NANOS = 500_000;
 
-    /** While the replica is behind, a deferred part loads only this often, as it takes the network and the disk from the replay. */
-    private static final long BACKLOG_LOAD_INTERVAL_NANOS = 500_000_000;
-
     private final Environment environment;
     private final Executor executor;
     private final ShardConfiguration configuration;
     private final ReplicaSupervisor supervisor;
     private final Runnable corruptionListener;
-    private volatile boolean isStepWaiting;
-    private volatile boolean isStageWaiting;
-    private volatile boolean isClosed;
-    private volatile boolean hasBacklog = true;
+    private final AtomicReference<State> state = new AtomicReference<>(State.RESTORING);
 
-    /** Confined to the event loop. */
-    private CompletableFuture<Void> loadCompletion = CompletableFuture.completedFuture(null);
+    /** Whether a stage waits in the executor's queue, so that reads and deferred operators should yield. */
+    private volatile boolean isStageQueued;
 
     // Confined to the shard's thread.
     private final Deque<Runnable> urgentReads = new ArrayDeque<>();
     private final Deque<Runnable> otherReads = new ArrayDeque<>();
-    private final Deque<Runnable> deferredLoads = new ArrayDeque<>();
     private @Nullable ShardRestorer restorer;
     private @Nullable Shard shard;
-    private PartQueue deferredParts = new PartQueue();
     private @Nullable Runnable blockedStage;
-    private boolean isInStep;
 
     private long stepStartNanos;
     private long readDeadlineNanos;
-    private long lastLoadNanos;
 
-    /** What a shard hands back after a stage: payloads by destination shard, and the output once the step has ended. */
+    /**
+     * The shard's thread makes these transitions, and any thread the one to {@link #CLOSED}, which is final:
+     *
+     * <pre>
+     * RESTORING -> BETWEEN_STEPS <-> IN_STEP <-> AWAITING_DECISION
+     * </pre>
+     */
+    private enum State {
+        RESTORING,
+        BETWEEN_STEPS,
+        IN_STEP,
+        AWAITING_DECISION,
+        CLOSED
+    }
+
+    /** What a shard hands back after a stage: payloads by route, and the output once the step has ended. */
     public record StageResult(byte[][] outbox, @Nullable FinishedStep finishedStep) {}
 
     /** A step's output, what is active and logged after it, and the control record that the shard proposes. */
@@ -101,7 +105,6 @@ public final class ShardThread {
         this.environment = environment;
         this.executor = executor;
         this.configuration = configuration;
-        this.lastLoadNanos = environment.getClock().getNanos();
     }
 
     /** Starts loading a checkpoint, or an empty state if there is no manifest, and returns the parts to load. */
@@ -114,54 +117,36 @@ public final class ShardThread {
                 receiver);
     }
 
-    /** Loads the next part: of those that {@link #beginRestore} returned, and later of the deferred ones. */
+    /** Loads the next of the parts that {@link #beginRestore} returned. */
     public void restorePart(byte[] bytes, Runnable listener) {
         execute(() -> {
-            if (restorer == null) {
-                deferredLoads.add(() -> loadDeferredPart(bytes, listener));
-                runQueuedTasks();
-            } else if (!isClosed) {
-                restorer.acceptPart(bytes);
+            if (!isClosed()) {
+                requireNonNull(restorer).acceptPart(bytes);
                 runOnEventLoop(listener);
             }
         });
     }
 
-    /** Creates the shard after the last required part, and returns its active catalog and its deferred parts. */
-    public void finishRestore(BiConsumer<Catalog, List<CheckpointManifest.Part>> receiver) {
-        loadCompletion = new CompletableFuture<>();
+    /** Creates the shard after the last part, and returns its active catalog. */
+    public void finishRestore(Consumer<Catalog> receiver) {
         submitTask(
                 () -> {
                     shard = restorer == null ? new Shard(configuration) : restorer.finish();
-                    deferredParts = restorer == null ? deferredParts : restorer.getDeferredParts();
                     shard.getControl().setSupervisor(supervisor);
                     restorer = null;
-                    return Map.entry(shard.getActiveCatalog(), deferredParts.getParts());
+                    changeState(State.RESTORING, State.BETWEEN_STEPS);
+                    return shard.getActiveCatalog();
                 },
-                restored -> receiver.accept(restored.getKey(), restored.getValue()));
-    }
-
-    /** Sets whether the replica has timestamps to catch up on, which then take priority over the deferred parts. */
-    public void setBacklog(boolean isBehind) {
-        hasBacklog = isBehind;
-    }
-
-    /** Returns the future that the loader completes after the last deferred part. */
-    public CompletableFuture<Void> getLoadCompletion() {
-        return loadCompletion;
+                receiver);
     }
 
     /** Begins a step and runs its stage 0. {@code input} is evaluated on the shard's thread. */
     public void beginStep(Supplier<StepInput> input, Consumer<StageResult> receiver) {
-        isStepWaiting = true;
         submitStage(
                 () -> {
-                    isStepWaiting = false;
                     StepInput stepInput = input.get();
-                    if (getShard().needsDeferredParts(stepInput)) {
-                        return null;
-                    }
-                    isInStep = true;
+
+                    changeState(State.BETWEEN_STEPS, State.IN_STEP);
                     stepStartNanos = environment.getClock().getNanos();
                     getShard().beginStep(stepInput);
                     return getShard().runStage(0, List.of());
@@ -171,14 +156,7 @@ public final class ShardThread {
 
     /** Runs a stage after the first, and finishes the step if that stage is the last. */
     public void runStage(int stage, List<byte[]> inbox, Consumer<StageResult> receiver) {
-        submitStage(
-                () -> {
-                    if (getShard().needsDeferredParts(stage, inbox)) {
-                        return null;
-                    }
-                    return getShard().runStage(stage, inbox);
-                },
-                receiver);
+        submitStage(() -> getShard().runStage(stage, inbox), receiver);
     }
 
     /** Lets a stage that waits for a decision check again. */
@@ -199,7 +177,7 @@ public final class ShardThread {
     /** Repeats {@code slice}, behind whatever else is queued and also within a step, until it returns a result. */
     public <T> void runSlices(Supplier<Optional<T>> slice, Consumer<T> receiver) {
         execute(() -> {
-            if (!isClosed) {
+            if (!isClosed()) {
                 slice.get()
                         .ifPresentOrElse(
                                 result -> runOnEventLoop(() -> receiver.accept(result)),
@@ -227,7 +205,7 @@ public final class ShardThread {
 
     /** Drops all pending work, queues freeing the state, and passes the thread to {@code receiver} for reuse. */
     public void close(Consumer<Executor> receiver) {
-        isClosed = true;
+        state.set(State.CLOSED);
         execute(this::freeState);
         receiver.accept(executor);
     }
@@ -237,7 +215,6 @@ public final class ShardThread {
 
         urgentReads.clear();
         otherReads.clear();
-        deferredLoads.clear();
         if (restorer != null) {
             restorer.close();
             restorer = null;
@@ -252,7 +229,7 @@ public final class ShardThread {
         StepOutput output = getShard().finishStep();
         long nowNanos = environment.getClock().getNanos();
         readDeadlineNanos = nowNanos + Math.max(MIN_READ_NANOS, (nowNanos - stepStartNanos) / READ_SHARE_DIVISOR);
-        isInStep = false;
+        changeState(State.IN_STEP, State.BETWEEN_STEPS);
         ShardControl control = getShard().getControl();
         return new FinishedStep(
                 output,
@@ -263,38 +240,30 @@ public final class ShardThread {
                 control.proposeControl());
     }
 
-    private void loadDeferredPart(byte[] bytes, Runnable listener) {
-        deferredParts.acceptPart(bytes);
-        lastLoadNanos = environment.getClock().getNanos();
-        runOnEventLoop(listener);
-        retryBlockedStage();
-    }
-
     private void retryBlockedStage() {
         Runnable retry = blockedStage;
         blockedStage = null;
         if (retry != null) {
+            changeState(State.AWAITING_DECISION, State.IN_STEP);
             retry.run();
         }
     }
 
-    /** {@code attempt} returns null if it is blocked, and is then repeated after each deferred part. */
-    private void submitStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
-        isStageWaiting = true;
+    private void submitStage(Supplier<byte[][]> attempt, Consumer<StageResult> receiver) {
+        isStageQueued = true;
         execute(() -> attemptStage(attempt, receiver));
     }
 
-    private void attemptStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
-        if (isClosed) {
+    private void attemptStage(Supplier<byte[][]> attempt, Consumer<StageResult> receiver) {
+        if (isClosed()) {
             return;
         }
-        isStageWaiting = false;
+        isStageQueued = false;
         try {
             byte[][] outbox = attempt.get();
             boolean isLast = !getShard().hasNextStage();
-            if (outbox == null) {
-                blockedStage = () -> attemptStage(attempt, receiver);
-            } else if (!getShard().getControl().completeStage(outbox, isLast)) {
+            if (!getShard().getControl().completeStage(outbox, isLast)) {
+                changeState(State.IN_STEP, State.AWAITING_DECISION);
                 blockedStage = () -> attemptStage(() -> outbox, receiver);
             } else {
                 receiver.accept(new StageResult(outbox, isLast ? finishStep() : null));
@@ -314,7 +283,7 @@ public final class ShardThread {
 
     /** An unexpected exception may have left shared state inconsistent, so the timestamp must be replayed without the operator. */
     private void abandonStep(FailureProposal proposal, Throwable cause) {
-        isClosed = true;
+        state.set(State.CLOSED);
         freeState();
         LOGGER.error("An operator of viewIds={} has crashed", proposal.failure().viewIds(), cause);
         supervisor.reportCrash(proposal);
@@ -323,7 +292,7 @@ public final class ShardThread {
     /** Overlaps the work for which no other shard waits with the exchange. */
     private void runDeferredOperators() {
         boolean hasWork = true;
-        while (hasWork && !isStageWaiting) {
+        while (hasWork && !isStageQueued) {
             hasWork = getShard().runDeferredOperator();
         }
     }
@@ -334,11 +303,15 @@ public final class ShardThread {
             try {
                 task.run();
             } catch (CorruptStateException corruption) {
+                if (isClosed()) {
+                    // Closing has abandoned a read that the task waited for.
+                    return;
+                }
                 LOGGER.error(
                         "Discarding the corrupt state of shard={}: {}",
                         configuration.shardIndex(),
                         corruption.getMessage());
-                isClosed = true;
+                state.set(State.CLOSED);
                 freeState();
                 environment
                         .getMetrics()
@@ -351,7 +324,7 @@ public final class ShardThread {
 
     private <T> void submitTask(Supplier<T> task, Consumer<T> receiver) {
         execute(() -> {
-            if (!isClosed) {
+            if (!isClosed()) {
                 T value = task.get();
                 runOnEventLoop(() -> receiver.accept(value));
                 runQueuedTasks();
@@ -359,35 +332,31 @@ public final class ShardThread {
         });
     }
 
-    /** Reads go first, but cannot keep a gap between steps from loading one deferred part. */
     private void runQueuedTasks() {
-        boolean mayLoad = isLoadDue();
         while (!(urgentReads.isEmpty() && otherReads.isEmpty()) && isInGap()) {
             (urgentReads.isEmpty() ? otherReads : urgentReads).remove().run();
         }
-        while (!deferredLoads.isEmpty() && !isClosed && (mayLoad || blockedStage != null)) {
-            deferredLoads.remove().run();
-            mayLoad = isLoadDue();
-        }
-    }
-
-    private boolean isLoadDue() {
-        return !deferredLoads.isEmpty()
-                && isInGap()
-                && (!hasBacklog || environment.getClock().getNanos() - lastLoadNanos >= BACKLOG_LOAD_INTERVAL_NANOS);
     }
 
     /** Returns whether the shard is between steps, and the next one may still be delayed. */
     private boolean isInGap() {
-        return !isInStep
-                && !isClosed
-                && (!isStepWaiting || environment.getClock().getNanos() < readDeadlineNanos);
+        return state.get() == State.BETWEEN_STEPS
+                && (!isStageQueued || environment.getClock().getNanos() < readDeadlineNanos);
+    }
+
+    private void changeState(State expected, State next) {
+        State actual = state.compareAndExchange(expected, next);
+        checkState(actual == expected || actual == State.CLOSED, "state=%s cannot change to state=%s", actual, next);
+    }
+
+    private boolean isClosed() {
+        return state.get() == State.CLOSED;
     }
 
     /** Drops {@code callback} if the shard is closed first. Thread-safe. */
     void runOnEventLoop(Runnable callback) {
         environment.getScheduler().execute(() -> {
-            if (!isClosed) {
+            if (!isClosed()) {
                 callback.run();
             }
         });

@@ -32,6 +32,10 @@ public final class BlobAccess implements AutoCloseable {
         this.writeStartNanos = environment.getClock().getNanos();
     }
 
+    public Environment getEnvironment() {
+        return environment;
+    }
+
     /** Returns an access to the same store that is closed independently, with the same deferral of writes. */
     public BlobAccess createSibling() {
         BlobAccess sibling = new BlobAccess(environment, log);
@@ -56,7 +60,11 @@ public final class BlobAccess implements AutoCloseable {
 
     /** Reads once, on the bulk lane. */
     public CompletableFuture<byte[]> read(BlobSlice slice) {
-        return log.read(slice, Lane.BULK);
+        return read(slice, Lane.BULK);
+    }
+
+    public CompletableFuture<byte[]> read(BlobSlice slice, Lane lane) {
+        return log.read(slice, lane);
     }
 
     /** Reads a whole blob once, on the bulk lane. */
@@ -66,6 +74,14 @@ public final class BlobAccess implements AutoCloseable {
 
     public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
         new Retry<>(() -> log.read(slice, lane), receiver, true).startAttempt();
+    }
+
+    /** Like {@link #readUntilDone(BlobSlice, Lane, Consumer)}, with a first attempt that has begun. Never runs receiver inline. */
+    public void continueRead(
+            CompletableFuture<byte[]> firstAttempt, BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
+        environment
+                .getScheduler()
+                .execute(() -> new Retry<>(() -> log.read(slice, lane), receiver, true).awaitAttempt(firstAttempt));
     }
 
     /** Reads a whole blob on the bulk lane. */
@@ -104,8 +120,12 @@ public final class BlobAccess implements AutoCloseable {
 
         void startAttempt() {
             if (!isClosed) {
-                environment.whenComplete(operation.get(), this::handleResult, this::handleFailure);
+                awaitAttempt(operation.get());
             }
+        }
+
+        void awaitAttempt(CompletableFuture<T> attempt) {
+            environment.whenComplete(attempt, this::handleResult, this::handleFailure);
         }
 
         private void handleResult(T result) {

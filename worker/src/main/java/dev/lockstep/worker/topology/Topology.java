@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
  *     new one and has not caught up yet
  * @param seal null until a gateway has reported its frontier
- * @param viewFailures the committed failures that were not logged before {@code checkpoint}
+ * @param viewFailures the committed failures that were not logged before {@code checkpoint}; see {@link #listViewFailures}
  * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
  */
 public record Topology(
@@ -44,6 +44,9 @@ public record Topology(
         @Tag(11) @Nullable OutputSeal seal,
         @Tag(12) List<ViewFailure> viewFailures,
         @Tag(13) boolean isDegraded) {
+    /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
+    private static final int FAILURE_VERSION_BITS = 30;
+
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -68,6 +71,16 @@ public record Topology(
         return serving != null && serving.generation() == generation;
     }
 
+    /**
+     * Returns the failures that apply in {@code generation}: its own and those of earlier ones. A pending layout's own failures
+     * have higher ids than any of the serving layout's, so they stay unlogged until the switch, and both layouts build the same graphs.
+     */
+    public List<ViewFailure> listViewFailures(long generation) {
+        return viewFailures.stream()
+                .filter(failure -> getGeneration(failure) <= generation)
+                .toList();
+    }
+
     public OutputSeal getSeal() {
         return Objects.requireNonNullElse(seal, OutputSeal.NONE);
     }
@@ -80,16 +93,30 @@ public record Topology(
         return copyWith(draft -> draft.version = newVersion);
     }
 
+    /** Replaces the layouts. An abandoned pending layout's own failures are removed with it. */
     public Topology withLayouts(Layout newServing, @Nullable Layout newPending, @Nullable Layout newRetiring) {
         return copyWith(draft -> {
+            if (pending != null && newPending == null && newServing.generation() != pending.generation()) {
+                long abandonedGeneration = pending.generation();
+                draft.viewFailures.removeIf(failure -> getGeneration(failure) == abandonedGeneration);
+            }
             draft.serving = newServing;
             draft.pending = newPending;
             draft.retiring = newRetiring;
         });
     }
 
-    public Topology withViewFailure(ViewFailure added) {
-        return copyWith(draft -> draft.viewFailures.add(added));
+    public Topology withoutWorkers() {
+        return (serving == null ? this : withLayouts(serving, null, null)).copyWith(draft -> {
+            draft.serving = null;
+            draft.drainingWorkers.clear();
+        });
+    }
+
+    /** Adds a failure that a worker has proposed in {@code generation}, with the id for the next version. */
+    public Topology withViewFailure(long generation, ViewFailure proposed) {
+        long id = (generation << FAILURE_VERSION_BITS) + (version + 1 - generation);
+        return copyWith(draft -> draft.viewFailures.add(proposed.withId(id)));
     }
 
     public Topology withDegraded(boolean degraded) {
@@ -122,6 +149,10 @@ public record Topology(
 
     public Topology withWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
         return copyWith(draft -> draft.withheldSnapshots = withheldSnapshots.withSnapshot(viewIds, timestamp));
+    }
+
+    private static long getGeneration(ViewFailure failure) {
+        return failure.cause().id() >> FAILURE_VERSION_BITS;
     }
 
     private Topology copyWith(Consumer<Draft> change) {

@@ -9,6 +9,8 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoints are 20 s apart, and each lists one blob of its own and one that all share. */
@@ -25,8 +27,10 @@ class CheckpointRetentionTest {
     void keepsOnlyBlobsOfReplayBasesAndNewestCheckpoint() {
         commitCheckpointsThrough(220);
 
-        assertThat(bases).extracting(Checkpoint::timestamp).containsExactly(80_000L, 160_000L);
-        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(80), createBlob(160), createBlob(220));
+        assertThat(bases)
+                .extracting(Checkpoint::timestamp)
+                .containsExactly(140_000L, 160_000L, 180_000L, 200_000L, 220_000L);
+        assertThat(liveBlobs).containsExactlyInAnyOrder(listBlobs(140, 160, 180, 200, 220));
     }
 
     @Test
@@ -35,10 +39,10 @@ class CheckpointRetentionTest {
         retention = new CheckpointRetention();
 
         commitCheckpointsThrough(220);
-        assertThat(liveBlobs).contains(createBlob(80), createBlob(160));
+        assertThat(liveBlobs).contains(listBlobs(140, 160, 180));
 
         commitCheckpointsThrough(320);
-        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(240), createBlob(320));
+        assertThat(liveBlobs).containsExactlyInAnyOrder(listBlobs(240, 260, 280, 300, 320));
     }
 
     @Test
@@ -46,7 +50,7 @@ class CheckpointRetentionTest {
         commitCheckpointsThrough(100);
         leasedTimestamps.add(Range.singleton(100_000L));
         commitCheckpointsThrough(320);
-        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(100), createBlob(240), createBlob(320));
+        assertThat(liveBlobs).containsExactlyInAnyOrder(listBlobs(100, 240, 260, 280, 300, 320));
 
         leasedTimestamps.clear();
         commitCheckpointsThrough(340);
@@ -62,6 +66,13 @@ class CheckpointRetentionTest {
             liveBlobs = List.copyOf(retention.selectBlobs(newest, liveBlobs, complete, bases, leasedTimestamps));
             newest = added;
         }
+    }
+
+    /** Returns the shared blob and those of the checkpoints at {@code seconds}. */
+    private static BlobId[] listBlobs(long... seconds) {
+        return Stream.concat(
+                        Stream.of(SHARED_BLOB), LongStream.of(seconds).mapToObj(CheckpointRetentionTest::createBlob))
+                .toArray(BlobId[]::new);
     }
 
     private static BlobId createBlob(long second) {

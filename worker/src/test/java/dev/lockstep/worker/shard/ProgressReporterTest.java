@@ -2,67 +2,68 @@ package dev.lockstep.worker.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.sequencer.StepTiming;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProgressReporterTest {
-    private static final int STEP_COUNT = 80;
-
     private final Simulation simulation = new Simulation(1);
-    private final List<Long> readyTimestamps = new ArrayList<>();
-    private final ProgressReporter reporter = createReporter();
-    private long leadMillis;
-    private long inputMillis;
+    private final List<Progress> reports = new ArrayList<>();
+    private final Environment environment = createEnvironment();
+    private final ProgressReporter reporter = new ProgressReporter(environment, reports::add);
 
     @Test
-    void requestsTheNextInputToArriveAsTheStepEnds() {
-        long earlinessMillis = runSteps(100, 30);
+    void excludesTheWaitForInputFromTheServiceTime() {
+        startStep(1);
+        simulation.runFor(Duration.ofMillis(10));
+        reporter.handleStepEnd(1);
+        simulation.runFor(Duration.ofMillis(30));
+        startStep(2);
 
-        assertThat(earlinessMillis).isBetween(-2L, 2L);
-        assertThat(readyTimestamps)
-                .isEqualTo(LongStream.rangeClosed(1, STEP_COUNT).boxed().toList());
+        assertThat(reports).hasSize(2).last().isEqualTo(new Progress(1, 2, new StepTiming(12_000, 0)));
     }
 
     @Test
-    void reportsNoEarlierThanTheFirstExchange() {
-        assertThat(runSteps(10, 30)).isEqualTo(-20);
+    void reportsHowLongCompleteInputHasWaited() {
+        startStep(1);
+        simulation.runFor(Duration.ofMillis(3));
+        reporter.handleInput(2, environment.getClock().getNanos());
+        simulation.runFor(Duration.ofMillis(7));
+        reporter.handleStepEnd(1);
+        simulation.runFor(Duration.ofMillis(2));
+        reporter.handleFirstExchange(2);
+
+        assertThat(reports).hasSize(2).last().isEqualTo(new Progress(1, 2, new StepTiming(12_000, 7_000)));
     }
 
-    /** Returns by how much the input preceded the end of the last step; {@code remainingMillis} follow an exchange. */
-    private long runSteps(long remainingMillis, long inputLeadMillis) {
-        leadMillis = inputLeadMillis;
-        long endMillis = 0;
-        for (long timestamp = 1; timestamp <= STEP_COUNT; timestamp++) {
-            inputMillis = 0;
-            reporter.handleFirstExchange(timestamp);
-            simulation.runFor(Duration.ofMillis(remainingMillis));
+    @Test
+    void reportsTheEndOnlyOfAStepThatIsShorterThanItsPredecessors() {
+        for (long timestamp = 1; timestamp <= 6; timestamp++) {
+            startStep(timestamp);
+            simulation.runFor(Duration.ofMillis(timestamp < 6 ? 100 : 10));
             reporter.handleStepEnd(timestamp);
-            endMillis = simulation.getWallMillis();
-            simulation.runUntil(() -> inputMillis > 0, Duration.ofSeconds(1));
         }
-        return endMillis - inputMillis;
+
+        assertThat(reports).hasSize(7).last().isEqualTo(new Progress(6, 6, StepTiming.ZERO));
     }
 
-    private ProgressReporter createReporter() {
-        CompletableFuture<ProgressReporter> created = new CompletableFuture<>();
-        simulation.addNode(
-                new Address("worker", 1),
-                environment -> created.complete(new ProgressReporter(environment, this::deliverInput)));
+    /** Delivers the input of timestamp, whose first exchange then ends after 2 ms. */
+    private void startStep(long timestamp) {
+        reporter.handleInput(timestamp, environment.getClock().getNanos());
+        simulation.runFor(Duration.ofMillis(2));
+        reporter.handleFirstExchange(timestamp);
+    }
+
+    private Environment createEnvironment() {
+        CompletableFuture<Environment> created = new CompletableFuture<>();
+        simulation.addNode(new Address("worker", 1), created::complete);
         return simulation.runUntilComplete(created, Duration.ofSeconds(1));
-    }
-
-    private void deliverInput(long completedTimestamp, long readyTimestamp) {
-        assertThat(completedTimestamp).isBetween(readyTimestamp - 1, readyTimestamp);
-        readyTimestamps.add(readyTimestamp);
-        simulation.schedule(Duration.ofMillis(leadMillis), () -> {
-            inputMillis = simulation.getWallMillis();
-            reporter.handleInput(readyTimestamp + 1, readyTimestamp);
-        });
     }
 }

@@ -48,6 +48,7 @@ final class CursorTable {
         executeUpdate(connection, """
                 CREATE TABLE IF NOT EXISTS %s (table_name text PRIMARY KEY, sink_name text NOT NULL,
                     instance_id text NOT NULL, cursor_timestamp bigint NOT NULL)""".formatted(name));
+        addFingerprintColumn();
         String sinkName = context.getDefinition().name();
         List<Claim> claims = queryRows(
                 connection,
@@ -81,13 +82,24 @@ final class CursorTable {
         return cursor;
     }
 
+    /** Returns the fingerprint of the claimed cursor, or 0 if none was stored. */
+    long readFingerprint() throws SQLException {
+        return queryRows(
+                        connection,
+                        "SELECT min(cursor_fingerprint) FROM %s WHERE table_name = ANY (?)".formatted(name),
+                        row -> row.getLong(1),
+                        (Object) targetNames)
+                .getFirst();
+    }
+
     /** Throws unless the cursor is expectedTimestamp. The rows stay locked until the transaction ends. */
-    void compareAndSet(long expectedTimestamp, long newTimestamp) throws SQLException {
+    void compareAndSet(long expectedTimestamp, long newTimestamp, long newFingerprint) throws SQLException {
         long rowCount = executeUpdate(
                 connection,
-                "UPDATE %s SET cursor_timestamp = ? WHERE table_name = ANY (?) AND instance_id = ? AND cursor_timestamp = ?"
+                "UPDATE %s SET cursor_timestamp = ?, cursor_fingerprint = ? WHERE table_name = ANY (?) AND instance_id = ? AND cursor_timestamp = ?"
                         .formatted(name),
                 newTimestamp,
+                newFingerprint,
                 targetNames,
                 identity.formatText(),
                 expectedTimestamp);
@@ -95,6 +107,17 @@ final class CursorTable {
             throw ConnectorException.createTransient(
                     "the cursor is no longer at timestamp=%d: another gateway, or a copy of the cluster, has run the sink",
                     expectedTimestamp);
+        }
+    }
+
+    /** Adds the column only if it is missing, because even a redundant ALTER TABLE would block the other sinks. */
+    private void addFingerprintColumn() throws SQLException {
+        String query = "SELECT 1 FROM pg_attribute WHERE attrelid = ?::regclass AND attname = 'cursor_fingerprint'";
+        if (queryRows(connection, query, row -> row.getInt(1), name).isEmpty()) {
+            executeUpdate(
+                    connection,
+                    "ALTER TABLE %s ADD COLUMN IF NOT EXISTS cursor_fingerprint bigint NOT NULL DEFAULT 0"
+                            .formatted(name));
         }
     }
 }

@@ -43,7 +43,9 @@ public final class PostgresSink implements Connector {
 
     @Override
     public void runAttempt() throws IOException, SQLException, InterruptedException {
-        List<CatalogView> views = context.getRelations(CatalogView.class);
+        List<CatalogView> views = context.getRelations(CatalogView.class).stream()
+                .map(context.getDefinition()::applyTargetNames)
+                .toList();
         try (Connection connection = database.connectExclusively()) {
             connection.setAutoCommit(false);
             SinkWriter writer = new SinkWriter(database, connection, views);
@@ -55,10 +57,12 @@ public final class PostgresSink implements Connector {
             FeedRequest request = new FeedRequest(
                     cluster.getSuperuserName(),
                     views.stream()
-                            .map(view -> new FeedView(view.id(), view.name(), view.columns(), null))
+                            .map(view -> new FeedView(view.id(), view.name(), view.columns(), null, false))
                             .toList(),
                     needsSnapshot ? null : writer.getCursor(),
-                    0);
+                    0,
+                    false,
+                    writer.getFingerprint());
             try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request);
                     SnapshotSpool spool = new SnapshotSpool()) {
                 copyEvents(feed, spool, writer, views);
@@ -94,7 +98,7 @@ public final class PostgresSink implements Connector {
             for (FeedEvent event : events) {
                 addEvent(event, spool, writer);
                 if (event == lastConsistent && (writer.hasChanges() || commitTimer.restartIfElapsed())) {
-                    writer.commitChanges(event.timestamp());
+                    writer.commitChanges(event.timestamp(), event.fingerprint());
                     context.reportPosition(Long.toString(event.timestamp()));
                     context.reportCurrentAsOf(event.timestamp());
                 }

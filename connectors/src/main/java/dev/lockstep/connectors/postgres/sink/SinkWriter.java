@@ -14,6 +14,7 @@ final class SinkWriter {
     private final CursorTable cursors;
     private final List<TargetTable> tables;
     private long cursor;
+    private long fingerprint;
     private boolean isInTransaction;
 
     /** Claims the tables and reads the cursor. A missing table causes a snapshot, whose transaction creates it. */
@@ -25,13 +26,18 @@ final class SinkWriter {
                 .map(view -> new TargetTable(connection, database.qualifyName(view.name()), view.columns()))
                 .toList();
         cursor = cursors.claimTables();
+        fingerprint = cursors.readFingerprint();
         for (TargetTable table : tables) {
             if (!table.checkExisting()) {
-                cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
+                cursors.compareAndSet(cursor, CursorTable.NO_CURSOR, 0);
                 cursor = CursorTable.NO_CURSOR;
             }
         }
         connection.commit();
+    }
+
+    long getFingerprint() {
+        return fingerprint;
     }
 
     long getCursor() {
@@ -50,27 +56,28 @@ final class SinkWriter {
         }
     }
 
-    void commitChanges(long timestamp) throws SQLException {
+    void commitChanges(long timestamp, long newFingerprint) throws SQLException {
         writeChanges();
-        commitCursor(timestamp);
+        commitCursor(timestamp, newFingerprint);
     }
 
     /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
     void resetCursor() throws SQLException {
-        commitCursor(CursorTable.NO_CURSOR);
+        commitCursor(CursorTable.NO_CURSOR, 0);
     }
 
-    private void commitCursor(long timestamp) throws SQLException {
-        cursors.compareAndSet(cursor, timestamp);
+    private void commitCursor(long timestamp, long newFingerprint) throws SQLException {
+        cursors.compareAndSet(cursor, timestamp, newFingerprint);
         connection.commit();
         cursor = timestamp;
+        fingerprint = newFingerprint;
         isInTransaction = false;
     }
 
     private void writeChanges() throws SQLException {
         boolean isFirstWrite = !isInTransaction;
         if (isFirstWrite) {
-            cursors.compareAndSet(cursor, cursor);
+            cursors.compareAndSet(cursor, cursor, fingerprint);
             isInTransaction = true;
         }
         for (TargetTable table : tables) {

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +93,11 @@ final class CatalogVerifier {
 
     void addTruncation(String tableName, int xid) {
         getPartitionVerifier(tableName).recordTruncation(xid);
+    }
+
+    /** Notes a row change of a transaction that has truncated some table. */
+    void addChangeAfterTruncation(String tableName, int xid, boolean isRedescribed) {
+        getPartitionVerifier(tableName).recordRefill(xid, isRedescribed);
     }
 
     /** Notes the description of a table, or of one of its partitions, under which changes have arrived. */
@@ -192,9 +196,9 @@ final class CatalogVerifier {
         SourceTable source = mapping.source();
         Long bindingsHash = getVerifiedValue(TableValue.BINDINGS, mapping);
         if (bindingsHash == null) {
-            List<SourceType> types = mapping.listBaseTypes();
-            if (IntStream.range(0, types.size())
-                    .anyMatch(index -> types.get(index)
+            Map<Integer, SourceType> types = mapping.getBaseTypesByColumn();
+            if (types.keySet().stream()
+                    .anyMatch(index -> requireNonNull(types.get(index))
                             .needsCast(mapping.table().columns().get(index).type()))) {
                 throw createFailure(mapping, "has char(n) or real values that release 0.1.0 has copied incorrectly");
             }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
-import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.nio.ByteBuffer;
@@ -14,11 +13,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /** Reads a replication slot, sends the verified transactions, and measures how far they are behind the upstream. */
 final class ChangeStream {
@@ -64,22 +60,30 @@ final class ChangeStream {
         decoder = new PgoutputDecoder(context.getCluster(), writer, new SourceState(context, writer), catalog, history);
     }
 
-    /** Returns only if the thread is interrupted, or if the stream is behind and delivers nothing for stallTimeout. */
-    void copyChanges(Connection replication, String slotName, Duration stallTimeout) throws SQLException {
+    /**
+     * Returns true at the end LSN of {@code tables}. Returns false if the thread is interrupted, or if the stream is behind and
+     * delivers nothing for stallTimeout.
+     */
+    boolean copyChanges(Connection replication, String slotName, Duration stallTimeout, AlteredTables tables)
+            throws SQLException {
         connection.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
         writer.setSendCheck(this::verifyCatalog);
-        PGReplicationStream stream = startStream(replication, slotName);
+        ReplicationStream stream = new ReplicationStream(replication, slotName, context.getOption("publication"));
         IntervalTimer probeTimer = new IntervalTimer(PROBE_INTERVAL);
         long stalledProbeCount = 0;
         while (!Thread.currentThread().isInterrupted()
                 && stalledProbeCount * PROBE_INTERVAL.toMillis() < stallTimeout.toMillis()) {
+            long endLsn = history.isVerified() && !decoder.isInTransaction() ? tables.findEndLsn() : Long.MAX_VALUE;
             long previousLsn = receivedLsn;
-            ByteBuffer message = readMessage(stream);
+            ByteBuffer message = stream.readMessage();
+            if (receivedLsn >= endLsn || (message != null && PgoutputDecoder.beginsTransactionFrom(message, endLsn))) {
+                return true;
+            }
             if (message != null) {
                 decoder.applyMessage(message);
             }
             if (!decoder.isInTransaction()) {
-                commitProgress(stream.getLastReceiveLSN().asLong());
+                commitProgress(stream.getReceivedLsn());
             }
             if (message == null || !decoder.isInTransaction()) {
                 sendIfDue();
@@ -93,35 +97,7 @@ final class ChangeStream {
                 confirmPosition(stream);
             }
         }
-    }
-
-    /** Starts at the slot's confirmed LSN. The driver uses the status interval as the socket's timeout. */
-    private PGReplicationStream startStream(Connection replication, String slotName) throws SQLException {
-        return replication
-                .unwrap(PGConnection.class)
-                .getReplicationAPI()
-                .replicationStream()
-                .logical()
-                .withSlotName(slotName)
-                .withSlotOption("proto_version", 1)
-                .withSlotOption("publication_names", SqlText.quoteIdentifier(context.getOption("publication")))
-                .withStatusInterval((int) NETWORK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .withAutomaticFlush(false)
-                .start();
-    }
-
-    /**
-     * Returns null if the socket stays empty for a millisecond. The driver also returns null after a timeout in the middle
-     * of a message, and would then parse the rest as a new one.
-     */
-    private static @Nullable ByteBuffer readMessage(PGReplicationStream stream) throws SQLException {
-        IntervalTimer timer = new IntervalTimer(NETWORK_TIMEOUT);
-        ByteBuffer message = stream.readPending();
-        if (message == null && timer.restartIfElapsed()) {
-            throw ConnectorException.createTransient(
-                    "a replication message is incomplete after %d s", NETWORK_TIMEOUT.toSeconds());
-        }
-        return message;
+        return false;
     }
 
     private void commitProgress(long lsn) {
@@ -175,15 +151,11 @@ final class ChangeStream {
         }
     }
 
-    /** Also asks for a keepalive, which has the server's position. */
-    private void confirmPosition(PGReplicationStream stream) throws SQLException {
-        LogSequenceNumber savedLsn = LogSequenceNumber.valueOf(
-                requireNonNull(writer.getSavedPositions().get(Positions.LSN)));
+    private void confirmPosition(ReplicationStream stream) throws SQLException {
+        long savedLsn = requireNonNull(writer.getSavedPositions().get(Positions.LSN));
         if (history.isVerified()) {
-            stream.setFlushedLSN(savedLsn);
-            stream.setAppliedLSN(savedLsn);
-            context.reportPosition(savedLsn.asString());
+            context.reportPosition(LogSequenceNumber.valueOf(savedLsn).asString());
         }
-        stream.forceUpdateStatus();
+        stream.sendStatus(history.isVerified() ? savedLsn : 0);
     }
 }

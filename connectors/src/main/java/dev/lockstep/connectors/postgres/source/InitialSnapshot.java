@@ -2,6 +2,7 @@ package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorException;
@@ -19,9 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.ReplicationSlotInfo;
+import org.postgresql.replication.fluent.logical.ChainedLogicalCreateSlotBuilder;
 
 /**
  * Replaces the tables' contents with the source tables as of a new slot's first LSN. The tables are hidden while their
@@ -39,7 +42,8 @@ record InitialSnapshot(
             SELECT sum(pg_relation_size(oid)), bool_and(relfilenode = pg_relation_filenode(oid)) IS NOT FALSE
             FROM pg_class WHERE oid = ?::oid OR oid = ANY (?::bigint[]::oid[])""";
 
-    void copyTables(ReplicationSlots slots) throws SQLException {
+    /** Copies the tables, and saves {@code alterationCounts} as positions with the result. */
+    void copyTables(ReplicationSlots slots, Map<String, Long> alterationCounts) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
         try {
             publication.mapTables(publication.fetchDescriptions());
@@ -59,13 +63,16 @@ record InitialSnapshot(
         BulkWriter bulkWriter = new BulkWriter(cluster, writer);
         mappings.reversed().forEach(mapping -> bulkWriter.clearTable(mapping.table()));
         for (TableMapping mapping : mappings) {
-            copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), bulkWriter::sendIfFull));
+            TableWriter target = new TableWriter(mapping, writer.getBuilder(), bulkWriter::sendIfFull);
+            List<Integer> columns = mapping.table().listVisibleColumns();
+            copyRows(mapping, columns, line -> target.insertLine(line, columns));
         }
         connection.setAutoCommit(true);
 
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
         new CatalogVerifier(database, connection, publication, writer).verifyCatalog(false);
         state.revealTables();
+        alterationCounts.forEach(writer::putPosition);
         writer.putPosition(Positions.LAST_COMMIT_LSN, 0);
         writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
         writer.commitTransaction(Positions.LSN, lsn);
@@ -81,25 +88,34 @@ record InitialSnapshot(
             writer.commitTransaction(Positions.SLOT_GENERATION, generation);
             writer.saveCommitted();
             slots.dropSlotsBelow(generation);
-            ReplicationSlotInfo slot = replication
-                    .unwrap(PGConnection.class)
-                    .getReplicationAPI()
-                    .createReplicationSlot()
-                    .logical()
-                    .withSlotName(slots.getSlotName(generation))
-                    .withOutputPlugin("pgoutput")
+            ReplicationSlotInfo slot = createSlotBuilder(replication, slots.getSlotName(generation))
                     .make();
-            connection.setAutoCommit(false);
-            executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
-            executeUpdate(
-                    connection,
-                    "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(Objects.requireNonNull(slot.getSnapshotName())));
+            beginTransaction(slot);
             return slot.getConsistentPoint().asLong();
         }
     }
 
+    static ChainedLogicalCreateSlotBuilder createSlotBuilder(Connection replication, String name) throws SQLException {
+        return replication
+                .unwrap(PGConnection.class)
+                .getReplicationAPI()
+                .createReplicationSlot()
+                .logical()
+                .withSlotName(name)
+                .withOutputPlugin("pgoutput");
+    }
+
+    /** Starts a transaction at the snapshot of a slot whose connection has run nothing since it created it. */
+    void beginTransaction(ReplicationSlotInfo slot) throws SQLException {
+        connection.setAutoCommit(false);
+        executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+        executeUpdate(
+                connection,
+                "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(Objects.requireNonNull(slot.getSnapshotName())));
+    }
+
     /** Excludes TRUNCATE and rewrites, which would hide rows from the snapshot. Returns the tables by ascending size. */
-    private List<TableMapping> lockTables() throws SQLException {
+    List<TableMapping> lockTables() throws SQLException {
         for (TableDefinition table : publication.getTables()) {
             // Unlike LOCK TABLE, a query needs a privilege on only one column.
             queryRows(connection, "SELECT FROM %s LIMIT 0".formatted(database.qualifyName(table.name())), _ -> true);
@@ -128,15 +144,16 @@ record InitialSnapshot(
                 .toList();
     }
 
-    /** The driver holds one row of a COPY at a time. */
-    private void copyRows(TableMapping mapping, TableWriter target) throws SQLException {
+    /** Passes on the columns {@code columnIndexes} of each row in COPY's text format. The driver holds one row at a time. */
+    void copyRows(TableMapping mapping, List<Integer> columnIndexes, Consumer<byte[]> lineConsumer)
+            throws SQLException {
         StringJoiner columns = new StringJoiner(", ");
-        List<SourceType> types = mapping.listBaseTypes();
-        for (int index = 0; index < types.size(); index++) {
+        Map<Integer, SourceType> types = mapping.getBaseTypesByColumn();
+        for (int index : columnIndexes) {
             String column =
                     SqlText.quoteIdentifier(mapping.table().columns().get(index).name());
             columns.add(
-                    types.get(index).isUnbounded()
+                    requireNonNull(types.get(index)).isUnbounded()
                             ? "left(%s::text, %d)".formatted(column, TableWriter.MAX_VALUE_BYTES + 1)
                             : column);
         }
@@ -146,7 +163,7 @@ record InitialSnapshot(
                 .copyOut("COPY (SELECT %s FROM %s) TO STDOUT"
                         .formatted(columns, database.qualifyName(mapping.table().name())));
         for (byte[] line; (line = copy.readFromCopy()) != null; ) {
-            target.insertLine(line);
+            lineConsumer.accept(line);
         }
     }
 }

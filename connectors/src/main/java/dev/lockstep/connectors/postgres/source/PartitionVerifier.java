@@ -41,6 +41,9 @@ final class PartitionVerifier {
     /** The last streamed transaction that truncated the table, or 0. */
     private int truncationXid;
 
+    /** The number of series of changes that followed in that transaction. DDL, which describes the table again, ends one. */
+    private int refillCount;
+
     PartitionVerifier(Connection connection, String qualifiedTableName) {
         this.connection = connection;
         this.qualifiedTableName = qualifiedTableName;
@@ -61,6 +64,13 @@ final class PartitionVerifier {
 
     void recordTruncation(int xid) {
         truncationXid = xid;
+        refillCount = 0;
+    }
+
+    void recordRefill(int xid, boolean isRedescribed) {
+        if (xid == truncationXid && (isRedescribed || refillCount == 0)) {
+            refillCount++;
+        }
     }
 
     /**
@@ -73,7 +83,11 @@ final class PartitionVerifier {
                 "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ?::oid AND xmin::text = ?)",
                 table.oid(),
                 Integer.toUnsignedString(truncationXid))) {
-            return isEmpty(table) || findRowXid(table, FIRST_ROW_AFTER_REWRITE).isPresent();
+            // The file was empty after the transaction's last rewrite, so no streamed row may precede that.
+            Optional<Integer> firstRowXid = findRowXid(table, FIRST_ROW_AFTER_REWRITE);
+            return refillCount == 0
+                    ? isEmpty(table) || firstRowXid.isPresent()
+                    : refillCount == 1 && firstRowXid.equals(Optional.of(truncationXid));
         }
         return emptyOids.contains(table.oid())
                 ? isEmpty(table)

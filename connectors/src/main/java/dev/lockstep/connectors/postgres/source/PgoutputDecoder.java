@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.postgres.source;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.source.BulkWriter;
@@ -21,7 +23,12 @@ final class PgoutputDecoder {
     private final CatalogVerifier catalog;
     private final HistoryVerifier history;
     private final Map<Integer, ReplicatedTable> tablesByOid = new HashMap<>();
+
+    /** The last descriptions in transactions that were applied before, by OID. They count only if a new change relies on them. */
+    private final Table<ReplicatedTable, Long, Relation> repeatedRelations = HashBasedTable.create();
+
     private boolean isInTransaction;
+    private boolean hasTruncation;
     private int xid;
 
     /** What the previous message described. Before a partition's first change, that is the partition. */
@@ -47,6 +54,11 @@ final class PgoutputDecoder {
         return isInTransaction;
     }
 
+    /** Returns whether {@code message} begins a transaction that commits at or after {@code lsn}. */
+    static boolean beginsTransactionFrom(ByteBuffer message, long lsn) {
+        return message.get(message.position()) == 'B' && message.getLong(message.position() + 1) >= lsn;
+    }
+
     void applyMessage(ByteBuffer message) throws SQLException {
         char type = (char) message.get();
         switch (type) {
@@ -67,6 +79,7 @@ final class PgoutputDecoder {
         message.getLong(); // commit time
         xid = message.getInt();
         isInTransaction = true;
+        hasTruncation = false;
     }
 
     private void commitTransaction(ByteBuffer message) {
@@ -86,21 +99,49 @@ final class PgoutputDecoder {
 
     private void applyRelation(Relation relation) throws SQLException {
         describedRelation = relation;
+        repeatedRelations.column(relation.oid()).clear();
         ReplicatedTable table = tablesByOid.get((int) relation.oid());
-        if (table != null && !table.setRelation(relation)) {
+        if (table != null && !history.isVerified()) {
+            repeatedRelations.put(table, relation.oid(), relation);
+        } else if (table != null) {
+            adoptRelation(table, relation);
+        }
+    }
+
+    private void adoptRelation(ReplicatedTable table, Relation relation) throws SQLException {
+        if (!table.setRelation(relation)) {
             catalog.addRelation(table.getName(), relation);
             catalog.verifyCatalog(false);
         }
     }
 
+    private void adoptRepeatedRelations(ReplicatedTable table) throws SQLException {
+        for (Relation relation : repeatedRelations.row(table).values()) {
+            catalog.addRelation(table.getName(), relation);
+            if (tablesByOid.get((int) relation.oid()) == table) {
+                adoptRelation(table, relation);
+            }
+        }
+        repeatedRelations.row(table).clear();
+    }
+
     /** Ignores the publication's other tables. */
-    private void applyChange(char type, ByteBuffer message) {
+    private void applyChange(char type, ByteBuffer message) throws SQLException {
         ReplicatedTable table = tablesByOid.get(message.getInt());
-        if (table != null && describedRelation != null) {
+        if (table != null && describedRelation != null && !history.isVerified()) {
+            repeatedRelations.put(table, describedRelation.oid(), describedRelation);
+        } else if (table != null && describedRelation != null) {
             catalog.addRelation(table.getName(), describedRelation);
         }
+        boolean isRedescribed = describedRelation != null;
         describedRelation = null;
         if (table != null && history.isVerified()) {
+            if (repeatedRelations.containsRow(table)) {
+                adoptRepeatedRelations(table);
+            }
+            if (hasTruncation) {
+                catalog.addChangeAfterTruncation(table.getName(), xid, isRedescribed);
+            }
             Tuple first = table.readTuple(message);
             switch (type) {
                 case 'I' -> table.applyInsert(first);
@@ -119,6 +160,7 @@ final class PgoutputDecoder {
             if (table != null && history.isVerified()) {
                 catalog.addTruncation(table.getName(), xid);
                 table.applyTruncate();
+                hasTruncation = true;
             }
         }
     }

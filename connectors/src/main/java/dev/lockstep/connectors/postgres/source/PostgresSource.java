@@ -42,7 +42,11 @@ public final class PostgresSource implements Connector {
                 writer.saveCommitted();
             }
             try (Connection connection = database.connectExclusively()) {
-                mirrorTables(connection, writer, state);
+                while (true) {
+                    try (AlteredTables tables = new AlteredTables(database, connection, writer)) {
+                        mirrorTables(connection, writer, new SourceState(context, writer), tables);
+                    }
+                }
             } catch (DivergenceException divergence) {
                 throw saveDivergence(writer, divergence);
             }
@@ -69,12 +73,16 @@ public final class PostgresSource implements Connector {
         }
     }
 
-    private void mirrorTables(Connection connection, SourceWriter writer, SourceState state) throws SQLException {
+    /** Returns once altered tables are copied, so that the stream can start again under their new definitions. */
+    private void mirrorTables(Connection connection, SourceWriter writer, SourceState state, AlteredTables tables)
+            throws SQLException {
         ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
-        Publication publication = new Publication(context, connection);
-        if (state.isSnapshotRequired()) {
-            new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
+        InitialSnapshot snapshot = new InitialSnapshot(database, connection, tables.getPublication(), writer, state);
+        if (state.isSnapshotRequired() || tables.needsSnapshot()) {
+            snapshot.copyTables(slots, tables.listAlterationCounts());
         }
+        Publication publication = new Publication(context, connection, tables.listCopiedDefinitions());
+        boolean hasReachedEnd;
         try (Connection replication = database.connectForReplication()) {
             checkIdentity(writer, ReplicationSlots.fetchSystemIdentifier(replication));
             long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
@@ -84,8 +92,12 @@ public final class PostgresSource implements Connector {
             slots.dropSlotsBelow(generation);
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
             catalog.verifyCatalog(false);
-            new ChangeStream(context, connection, writer, catalog, history)
-                    .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
+            hasReachedEnd = new ChangeStream(context, connection, writer, catalog, history)
+                    .copyChanges(replication, slots.getSlotName(generation), stallTimeout, tables);
+        }
+        if (hasReachedEnd) {
+            tables.copyColumns(snapshot);
+            return;
         }
         long timeoutSeconds = stallTimeout.toSeconds();
         stallTimeout = stallTimeout.multipliedBy(2);

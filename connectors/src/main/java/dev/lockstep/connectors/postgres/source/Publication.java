@@ -10,7 +10,6 @@ import com.google.common.io.Resources;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.core.TableDefinition;
-import dev.lockstep.plan.catalog.CatalogTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
@@ -30,7 +29,7 @@ final class Publication {
     /** Row filters and column lists are read through JSON, because the view lacks them before PostgreSQL 15. */
     private static final String WITHHELD_COLUMNS_QUERY = """
             SELECT coalesce((
-                SELECT min(name) FROM unnest(?::text[]) AS name WHERE NOT to_jsonb(t) -> 'attnames' @> to_jsonb(name)), '')
+                SELECT min(name) FROM unnest(?::text[]) AS name WHERE name <> '' AND NOT to_jsonb(t) -> 'attnames' @> to_jsonb(name)), '')
             FROM pg_publication JOIN pg_publication_tables t USING (pubname)
             WHERE pubname = ? AND schemaname = ? AND tablename = ?
                 AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND to_jsonb(t) ->> 'rowfilter' IS NULL""";
@@ -51,13 +50,11 @@ final class Publication {
     private final List<TableDefinition> tables;
     private final String columnsJson;
 
-    Publication(ConnectorContext context, Connection connection) throws SQLException {
+    Publication(ConnectorContext context, Connection connection, List<TableDefinition> tables) throws SQLException {
         this.connection = connection;
         name = context.getOption("publication");
         schema = context.getOption("schema");
-        tables = context.getRelations(CatalogTable.class).stream()
-                .map(CatalogTable::definition)
-                .toList();
+        this.tables = tables;
         columnsJson = JSON.valueToTree(
                         tables.stream().collect(Collectors.toMap(TableDefinition::name, TableMapping::listColumnNames)))
                 .toString();

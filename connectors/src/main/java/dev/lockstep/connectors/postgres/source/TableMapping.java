@@ -1,10 +1,12 @@
 package dev.lockstep.connectors.postgres.source;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -17,7 +19,7 @@ record TableMapping(TableDefinition table, SourceTable source) {
                 && source.columns().stream().filter(SourceColumn::isKey).count() > keyNames.size()) {
             throw createSchemaError(table, "has more key columns than the table in Lockstep");
         }
-        for (Column column : table.columns()) {
+        for (Column column : Lists.transform(table.listVisibleColumns(), table.columns()::get)) {
             SourceColumn sourceColumn = findColumn(source.columns(), column.name())
                     .orElseThrow(
                             () -> createSchemaError(table, "has no published column \"%s\"".formatted(column.name())));
@@ -37,6 +39,7 @@ record TableMapping(TableDefinition table, SourceTable source) {
                 "incompatible schema: source table \"%s\" %s".formatted(table.name(), problem), false);
     }
 
+    /** Returns the names by column index. That of a dropped column is empty. */
     static List<String> listColumnNames(TableDefinition table) {
         return table.columns().stream().map(Column::name).toList();
     }
@@ -45,11 +48,13 @@ record TableMapping(TableDefinition table, SourceTable source) {
         return table.primaryKey().stream().map(listColumnNames(table)::get).toList();
     }
 
-    /** Returns the source's base type of each of the table's columns. */
-    List<SourceType> listBaseTypes() {
-        return listColumnNames(table).stream()
-                .map(name -> findColumn(source.columns(), name).orElseThrow().baseType())
-                .toList();
+    /** Returns the source's base type of each column that is not dropped, by index. */
+    Map<Integer, SourceType> getBaseTypesByColumn() {
+        return Maps.toMap(
+                table.listVisibleColumns(),
+                index -> findColumn(source.columns(), table.columns().get(index).name())
+                        .orElseThrow()
+                        .baseType());
     }
 
     /** Returns a hash of the types that the copied columns have among sourceColumns. */

@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.postgres.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.ValueChecker;
@@ -14,7 +16,9 @@ import dev.lockstep.expression.text.TextOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one source table, and adds their changes to the open transaction. */
@@ -27,7 +31,7 @@ final class TableWriter {
     private final TableDefinition table;
     private final ChangeSegmentBuilder builder;
     private final Runnable changeListener;
-    private final List<SourceType> sourceTypes;
+    private final Map<Integer, SourceType> sourceTypes;
     private final ValueChecker[] checkers;
     private final ChangeShape insertShape;
     private final long[] words;
@@ -39,26 +43,39 @@ final class TableWriter {
         this.table = mapping.table();
         this.builder = builder;
         this.changeListener = changeListener;
-        sourceTypes = mapping.listBaseTypes();
+        sourceTypes = mapping.getBaseTypesByColumn();
         words = new long[table.columns().size()];
         checkers = new ValueChecker[words.length];
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
         insertShape = ChangeShape.forInsert(table);
     }
 
-    /** Inserts a line of COPY's text format, which it unescapes in place. */
-    void insertLine(byte[] line) {
+    /** Inserts a line of COPY's text format with the values of {@code columns}, which are all but the dropped ones. */
+    void insertLine(byte[] line, List<Integer> columns) {
+        Arrays.fill(words, Words.NULL);
+        parseLine(line, columns, columns::get);
+        addChange(insertShape);
+    }
+
+    /** Adds an update of {@code shape} from a line with the values of its word {@code columns}. */
+    void updateLine(byte[] line, List<Integer> columns, ChangeShape shape) {
+        parseLine(line, columns, IntUnaryOperator.identity());
+        addChange(shape);
+    }
+
+    /** Unescapes a line in place, and stores each field at the index in {@link #words} that {@code wordIndexByField} gives. */
+    private void parseLine(byte[] line, List<Integer> columns, IntUnaryOperator wordIndexByField) {
         int position = 0;
-        for (int column = 0; column < words.length; column++, position++) {
+        for (int field = 0; field < columns.size(); field++, position++) {
             int start = position;
             int end = position;
             boolean isNull = line[start] == '\\' && line[start + 1] == 'N';
             for (; line[position] != '\t' && line[position] != '\n'; position++) {
                 line[end++] = line[position] == '\\' ? unescapeByte(line[++position]) : line[position];
             }
-            words[column] = parseValue(column, isNull ? null : line, start, end - start);
+            words[wordIndexByField.applyAsInt(field)] =
+                    parseValue(columns.get(field), isNull ? null : line, start, end - start);
         }
-        addChange(insertShape);
     }
 
     /** Inserts a complete row, or replaces the one with its key. */
@@ -137,7 +154,8 @@ final class TableWriter {
         try {
             long word = text == null
                     ? Words.NULL
-                    : sourceTypes.get(columnIndex).parseValue(text, offset, length, column.type(), builder.getPool());
+                    : requireNonNull(sourceTypes.get(columnIndex))
+                            .parseValue(text, offset, length, column.type(), builder.getPool());
             checkers[columnIndex].checkWord(word, false, builder.getPool());
             return word;
         } catch (LockstepException failure) {

@@ -82,6 +82,20 @@ final class SinkOwnershipTest {
     }
 
     @Test
+    void takesANewSnapshotIfItsCursorHasAnotherFingerprint() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+        waitForFailure(CLUSTER, "does not exist");
+
+        PostgresDatabase.executeUpdate(target, expandName("UPDATE $v SET value = 7"));
+        PostgresDatabase.executeUpdate(
+                target, "UPDATE lockstep_cursors SET cursor_fingerprint = cursor_fingerprint # 1");
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
+        waitForValue("1");
+    }
+
+    @Test
     void createsNoTableBeforeItsFirstSnapshot() throws SQLException {
         CLUSTER.execute(expandName("CREATE TABLE $v_divisors (divisor int)"));
         CLUSTER.execute(expandName("INSERT INTO $v_divisors VALUES (0)"));

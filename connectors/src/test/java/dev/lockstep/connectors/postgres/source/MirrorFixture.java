@@ -212,6 +212,6 @@ abstract class MirrorFixture {
         return release == Release.OLDEST
                 ? PostgresServer.start(settings)
                 : PostgresServer.startNewest(settings)
-                        .orElseGet(() -> Assumptions.abort("POSTGRES_NEWEST_BIN is not set"));
+                        .orElseGet(() -> Assumptions.abort("TEST_PROGRAMS_BIN is not set"));
     }
 }

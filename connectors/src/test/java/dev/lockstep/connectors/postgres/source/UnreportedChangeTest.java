@@ -155,7 +155,10 @@ final class UnreportedChangeTest extends MirrorFixture {
             strings = {
                 "ALTER TABLE $t SET UNLOGGED; UPDATE $t SET amount = 6",
                 "ALTER TABLE $t SET UNLOGGED; DELETE FROM $t",
-                "TRUNCATE $t; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6)"
+                "TRUNCATE $t; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6)",
+                "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; DELETE FROM $t",
+                "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; TRUNCATE $t;"
+                        + " ALTER TABLE $t SET LOGGED; INSERT INTO $t VALUES (3, 7)"
             })
     void noticesWritesToABrieflyUnloggedTable(String statements) throws Exception {
         startMirrorOfAllTables(KEYED_TABLE);
