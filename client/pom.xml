@@ -31,5 +31,10 @@
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -22,6 +22,11 @@
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-change</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -14,5 +14,10 @@
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -19,5 +19,10 @@
       <artifactId>lockstep-sql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

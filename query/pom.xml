@@ -22,5 +22,10 @@
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-dataflow</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

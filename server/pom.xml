@@ -30,5 +30,10 @@
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

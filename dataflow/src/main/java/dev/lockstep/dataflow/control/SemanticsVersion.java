@@ -20,15 +20,20 @@ public record SemanticsVersion(int revision, String platform) {
     public static final SemanticsVersion UNLOGGED = new SemanticsVersion(1, "");
 
     public static final SemanticsVersion CURRENT = new SemanticsVersion(
-            2, "tzdb-" + ZoneRulesProvider.getVersions("UTC").lastKey());
+            3, "tzdb-" + ZoneRulesProvider.getVersions("UTC").lastKey());
+
+    /** Returns whether the rules that {@code firstRevision} introduced apply. */
+    public boolean hasRevision(int firstRevision) {
+        return revision >= firstRevision;
+    }
 
     /** Returns whether {@code operator} may compute another result under {@code other}. */
     public boolean affectsOperator(SemanticsVersion other, Operator operator) {
         boolean isOtherPlatform = !platform.isEmpty() && !other.platform.isEmpty() && !platform.equals(other.platform);
+        boolean hasOtherFunctions = hasRevision(2) != other.hasRevision(2);
         return listExpressions(operator).stream()
-                .anyMatch(
-                        expression -> (revision != other.revision && SemanticsChanges.isChangedSinceRelease(expression))
-                                || (isOtherPlatform && SemanticsChanges.dependsOnPlatform(expression)));
+                .anyMatch(expression -> (hasOtherFunctions && SemanticsChanges.isChangedSinceRelease(expression))
+                        || (isOtherPlatform && SemanticsChanges.dependsOnPlatform(expression)));
     }
 
     @Override
