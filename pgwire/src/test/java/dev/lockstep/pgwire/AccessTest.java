@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.testing.PostgresServer;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.sql.Connection;
@@ -26,6 +27,22 @@ class AccessTest {
                     () -> DriverManager.getConnection(server.getJdbcUrl(), TestServer.USER_NAME, "wrong"), "28P01");
             JdbcTest.assertSqlState(
                     () -> DriverManager.getConnection(server.getJdbcUrl(), "stranger", TestServer.PASSWORD), "28P01");
+        }
+    }
+
+    @Test
+    void refusesLoginWhosePasswordEndsBeforeItsProof() throws IOException {
+        try (TestServer server = new TestServer()) {
+            for (String change :
+                    List.of("DROP USER guest; CREATE USER guest PASSWORD 'new'", "ALTER USER guest PASSWORD 'new'")) {
+                server.executeScript("DROP USER IF EXISTS guest; CREATE USER guest PASSWORD 'old'");
+                try (ProtocolClient client = new ProtocolClient(server)) {
+                    client.beginLogin("guest");
+                    server.executeScript(change);
+
+                    assertThat(client.finishLogin("old")).as(change).isEqualTo("E 42501");
+                }
+            }
         }
     }
 

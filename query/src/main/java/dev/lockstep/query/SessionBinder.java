@@ -22,24 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class SessionBinder {
     private final Backend backend;
     private final Waiter waiter;
-    private final String userName;
+    private final Login login;
     private final SessionSettings settings;
     private long lastCatalogVersion;
     private boolean lastStatementNamesRelations;
     private Runnable lastAccessCheck = () -> {};
 
-    /** The version of the first catalog in which the user was found, which tells it from a later user of the same name. */
-    private long loginVersion = Long.MAX_VALUE;
-
-    SessionBinder(Backend backend, Waiter waiter, String userName, SessionSettings settings) {
+    SessionBinder(Backend backend, Waiter waiter, Login login, SessionSettings settings) {
         this.settings = settings;
         this.backend = backend;
         this.waiter = waiter;
-        this.userName = userName;
-        Catalog catalog = backend.getCachedCatalog();
-        if (catalog.findUser(userName) != null) {
-            loginVersion = catalog.getVersion();
-        }
+        this.login = login;
     }
 
     /** Returns whether the statement is COMMIT or ROLLBACK. */
@@ -69,13 +62,11 @@ final class SessionBinder {
 
     /** Returns the session's user, or throws PERMISSION_DENIED if it has been dropped. */
     CatalogUser getUser(Catalog catalog) {
-        CatalogUser user = catalog.getUser(userName, loginVersion);
-        loginVersion = Math.min(loginVersion, catalog.getVersion());
-        return user;
+        return login.getUser(catalog);
     }
 
     void authorizeWriter(TransactionWriter writer) {
-        writer.setUser(userName, loginVersion);
+        writer.setUser(login.userName(), login.catalogVersion());
     }
 
     /** Binds a query against the catalog of its timestamp. The newest grants apply to the relations that still exist. */

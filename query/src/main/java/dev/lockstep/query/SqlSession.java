@@ -7,6 +7,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.StatementResult.Command;
 import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.StatementResult.Write;
@@ -44,7 +45,7 @@ public final class SqlSession {
     private static final long DDL_BYTES_PER_CHARACTER = 64;
 
     private final Backend backend;
-    private final String userName;
+    private final Login login;
     private final Waiter waiter;
     private final SessionSettings settings = new SessionSettings();
     private final SessionBinder binder;
@@ -59,17 +60,25 @@ public final class SqlSession {
     /** Whether a statement is parsed but not yet executed. Its timeout and a cancellation then last into the execution. */
     private boolean isPreparing;
 
-    /** The caller has authenticated {@code userName}. */
+    /** Opens a session of the user who has {@code userName} in the cached catalog, for a caller that needs no credentials. */
     public SqlSession(Backend backend, String userName) {
         this(backend, userName, QueryResources.PROCESS);
     }
 
     public SqlSession(Backend backend, String userName, QueryResources resources) {
-        this.waiter = new Waiter(resources, userName, this::checkUserExists);
+        this(backend, Login.forCurrentUser(userName, backend.getCachedCatalog()), resources);
+    }
+
+    public SqlSession(Backend backend, Login login) {
+        this(backend, login, QueryResources.PROCESS);
+    }
+
+    private SqlSession(Backend backend, Login login, QueryResources resources) {
+        this.waiter = new Waiter(resources, login.userName(), this::checkUserExists);
         this.backend = backend;
-        this.userName = userName;
+        this.login = login;
         this.pendingDdlMemory = waiter.openHeapReservation();
-        this.binder = new SessionBinder(backend, waiter, userName, settings);
+        this.binder = new SessionBinder(backend, waiter, login, settings);
         this.writes = new PendingWrites(backend, waiter, binder::authorizeWriter);
     }
 
@@ -78,7 +87,11 @@ public final class SqlSession {
     }
 
     public String getUserName() {
-        return userName;
+        return login.userName();
+    }
+
+    public Login getLogin() {
+        return login;
     }
 
     /** Returns the means to block on behalf of the current statement, subject to its cancellation and timeout. */
@@ -260,10 +273,8 @@ public final class SqlSession {
     }
 
     private void checkUserExists() {
-        if (backend.getCachedCatalog().findUser(userName) == null
-                && waiter.await(backend.fetchCatalog()).findUser(userName) == null) {
-            throw LockstepException.format(ErrorCode.PERMISSION_DENIED, "user \"%s\" does not exist", userName);
-        }
+        Catalog cached = backend.getCachedCatalog();
+        login.getUser(cached.findUser(login.userName()) != null ? cached : waiter.await(backend.fetchCatalog()));
     }
 
     private <T> T runPreparation(Supplier<T> action) {

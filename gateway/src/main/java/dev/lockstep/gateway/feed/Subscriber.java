@@ -43,10 +43,11 @@ final class Subscriber {
     private volatile boolean isClosed;
 
     /** The first catalog version at which the user was checked, which tells it from a later user of the same name. */
-    volatile long loginVersion = Long.MAX_VALUE;
+    volatile long loginVersion;
 
     Subscriber(FeedRequest request, FeedSink sink) {
         this.request = request;
+        this.loginVersion = request.loginVersion();
         this.views = request.views();
         this.interests = views.stream().map(Interest::of).toList();
         this.sink = sink;

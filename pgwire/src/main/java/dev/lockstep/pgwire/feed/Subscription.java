@@ -50,7 +50,8 @@ public final class Subscription implements RowCursor {
                 views,
                 statement.afterTimestamp(),
                 statement.minIntervalMillis(),
-                statement.isCursorResumable());
+                statement.isCursorResumable(),
+                session.getLogin().catalogVersion());
         events.openFeed(feeds, request, session.getWaiter());
     }
 

@@ -9,13 +9,16 @@ import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.ScramVerifier;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.Login;
 import dev.lockstep.query.auth.ScramExchange;
 import dev.lockstep.sql.SqlErrors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -65,11 +68,15 @@ final class Handshake {
         return parameters;
     }
 
-    void authenticateUser(String userName, Backend backend) {
-        CompletableFuture<Catalog> catalog = backend.fetchCatalog()
-                .copy()
+    /**
+     * A password that is checked against a catalog which may be outdated must stay the user's for as long as the session
+     * lasts.
+     */
+    Login authenticateUser(String userName, Backend backend) {
+        CompletableFuture<Optional<Catalog>> fetchedCatalog = backend.fetchCatalog()
+                .thenApply(Optional::of)
                 .orTimeout(CATALOG_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .exceptionally(_ -> backend.getCachedCatalog());
+                .exceptionally(_ -> Optional.empty());
         output.beginMessage('R')
                 .writeInt(SASL)
                 .writeString(MECHANISM)
@@ -79,17 +86,24 @@ final class Handshake {
         if (!initialResponse.readString().equals(MECHANISM)) {
             throw FrontendMessage.createViolation("the authentication mechanism must be " + MECHANISM);
         }
-        if (catalog.join().getVersion() == 0) {
+        Catalog catalog = fetchedCatalog.join().orElseGet(backend::getCachedCatalog);
+        if (catalog.getVersion() == 0) {
             throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway has not loaded the catalog yet");
         }
-        CatalogUser user = catalog.join().findUser(userName);
-        ScramExchange exchange = new ScramExchange(userName, user == null ? null : user.verifier());
+        CatalogUser user = catalog.findUser(userName);
+        ScramVerifier verifier = user == null ? null : user.verifier();
+        ScramExchange exchange = new ScramExchange(userName, verifier);
         String clientFirst = new String(initialResponse.readValue().orElse(new byte[0]), UTF_8);
         writeAuthentication(SASL_CONTINUE, exchange.createServerFirst(clientFirst));
-        writeAuthentication(
-                SASL_FINAL, exchange.createServerFinal(new String(readResponse().getBody(), UTF_8)));
+        String serverFinal =
+                exchange.createServerFinal(new String(readResponse().getBody(), UTF_8));
+        Login provisionalLogin = new Login(userName, catalog.getVersion(), verifier);
+        // The client may have delayed its proof until after the password was changed.
+        provisionalLogin.getUser(backend.getCachedCatalog());
+        writeAuthentication(SASL_FINAL, serverFinal);
         writeAuthentication(AUTHENTICATION_OK, "");
         client.markAuthenticated();
+        return fetchedCatalog.join().isPresent() ? new Login(userName, catalog.getVersion()) : provisionalLogin;
     }
 
     private FrontendMessage readResponse() {

@@ -82,8 +82,7 @@ public final class SessionRegistry implements SessionAcceptor {
         Handshake handshake = new Handshake(client);
         Map<String, String> parameters = handshake.readStartupParameters();
         String userName = parameters.getOrDefault("user", "");
-        handshake.authenticateUser(userName, backend);
-        SqlSession session = new SqlSession(backend, userName);
+        SqlSession session = new SqlSession(backend, handshake.authenticateUser(userName, backend));
         SessionParameters.applyStartupParameters(parameters, session);
         return session;
     }

@@ -10,18 +10,30 @@ import org.jspecify.annotations.Nullable;
  * @param afterTimestamp the exclusive cursor, or null to start with a snapshot
  * @param minIntervalMillis the least distance between the timestamps of consecutive events; 0 for every timestamp
  * @param isCursorResumable whether the client vouches that the cursor's event was {@link FeedEvent#isResumable}
+ * @param loginVersion see {@link dev.lockstep.query.Login#catalogVersion}, or Long.MAX_VALUE for whoever has the name
+ *     when the feed starts
  */
 public record FeedRequest(
         String userName,
         List<FeedView> views,
         @Nullable Long afterTimestamp,
         long minIntervalMillis,
-        boolean isCursorResumable) {
+        boolean isCursorResumable,
+        long loginVersion) {
+    public FeedRequest(
+            String userName,
+            List<FeedView> views,
+            @Nullable Long afterTimestamp,
+            long minIntervalMillis,
+            boolean isCursorResumable) {
+        this(userName, views, afterTimestamp, minIntervalMillis, isCursorResumable, Long.MAX_VALUE);
+    }
+
     public FeedRequest(String userName, List<FeedView> views, @Nullable Long afterTimestamp, long minIntervalMillis) {
         this(userName, views, afterTimestamp, minIntervalMillis, false);
     }
 
     public FeedRequest withViews(List<FeedView> newViews) {
-        return new FeedRequest(userName, newViews, afterTimestamp, minIntervalMillis, isCursorResumable);
+        return new FeedRequest(userName, newViews, afterTimestamp, minIntervalMillis, isCursorResumable, loginVersion);
     }
 }
