@@ -132,6 +132,22 @@ class SequencingTest {
                 .hasSize(1);
     }
 
+    /** Input in the same timestamp would follow the transaction's writes, and precede its DDL. */
+    @Test
+    void admitsNoInputAfterTheWritesOfAnInvalidatingCatalogChange() {
+        InputEntry writes = cluster.createEntry(null, 0, 1, 0);
+        InputEntry concurrent = cluster.createEntry(null, 0, 2, 0);
+        cluster.isReportingProgress = false;
+        cluster.simulation.runFor(Duration.ofMillis(200));
+
+        CompletableFuture<List<EntryOutcome>> outcomes = client.submit(List.of(concurrent), 0);
+        long timestamp = cluster.waitFor(client.compareAndSetCatalog(0, createDifference(1), true, writes, 0, false))
+                .orElseThrow();
+
+        assertThat(((Accepted) cluster.waitFor(outcomes).getFirst()).timestamp())
+                .isLessThan(timestamp);
+    }
+
     @Test
     void resumesInputAfterAnAbandonedPause() {
         cluster.waitFor(client.pauseInput());

@@ -47,6 +47,7 @@ public final class TimestampIssuer {
     private byte[] nextControl = NO_CONTROL;
     private boolean isCheckpointRequested;
     private boolean isCommitting;
+    private boolean hasDeferredChange;
 
     private long timerDueMillis = Pacer.NEVER;
     private Cancellable timer = () -> {};
@@ -152,13 +153,24 @@ public final class TimestampIssuer {
                 catalogBudget.getAdmissionMillis() <= nowMillis ? Pacer.NEVER : catalogBudget.getAdmissionMillis());
 
         if (dueMillis <= nowMillis) {
-            issueTimestamp(
+            selectWork(
                     wallMillis,
-                    isAdmitting ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of(),
+                    isAdmitting && submissions.hasReadySubmission(),
                     hasCatalogChange ? catalogChanges.values().iterator().next().change() : null);
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
+    }
+
+    /** A change that excludes input yields one timestamp to the input that waits, so that neither starves the other. */
+    private void selectWork(long wallMillis, boolean hasInput, @Nullable CatalogChange change) {
+        boolean isExclusive = change != null && change.excludesInput();
+        hasDeferredChange = isExclusive && hasInput && !hasDeferredChange;
+        boolean selectsInput = hasInput && (!isExclusive || hasDeferredChange);
+        issueTimestamp(
+                wallMillis,
+                selectsInput ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of(),
+                hasDeferredChange ? null : change);
     }
 
     private void setTimer(long dueMillis) {

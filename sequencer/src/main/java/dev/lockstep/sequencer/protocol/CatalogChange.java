@@ -21,4 +21,13 @@ public record CatalogChange(
         boolean invalidatesInput,
         @Tag(5) @Nullable InputEntry writes,
         @Tag(6) long readTimestamp,
-        @Tag(7) boolean readsExpiringRows) {}
+        @Tag(7) boolean readsExpiringRows) {
+
+    /**
+     * Returns whether no other input may share the change's timestamp. That input would follow the writes and precede the
+     * new catalog, which no serial order allows if the catalog could have refused it.
+     */
+    public boolean excludesInput() {
+        return invalidatesInput && writes != null;
+    }
+}
