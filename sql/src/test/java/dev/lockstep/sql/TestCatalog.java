@@ -2,6 +2,7 @@ package dev.lockstep.sql;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
@@ -24,9 +25,13 @@ public final class TestCatalog {
     }
 
     public void execute(String definitions) {
+        execute(definitions, SqlTimeZone.UTC);
+    }
+
+    public void execute(String definitions, SqlTimeZone zone) {
         for (ParsedStatement parsed : SqlParser.parse(definitions)) {
             Statement.ChangeCatalog change = (Statement.ChangeCatalog)
-                    Binder.bind(catalog, parsed, List.of()).statement();
+                    Binder.bind(catalog, parsed, List.of(), zone).statement();
             catalog = Objects.requireNonNullElse(change.catalog(), catalog);
         }
     }

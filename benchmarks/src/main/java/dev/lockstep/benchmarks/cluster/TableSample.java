@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -116,6 +117,6 @@ final class TableSample {
             return false;
         }
         Instant time = value instanceof LocalDateTime local ? local.toInstant(ZoneOffset.UTC) : (Instant) value;
-        return !time.isAfter(Instant.ofEpochMilli(timestamp).minus(retention.period()));
+        return !time.isAfter(Instant.EPOCH.plus(retention.getCutoffMicros(timestamp), ChronoUnit.MICROS));
     }
 }

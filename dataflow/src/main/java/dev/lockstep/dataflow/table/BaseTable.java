@@ -15,7 +15,6 @@ import dev.lockstep.state.StateStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +116,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     /** Returns the latest time of the retention column that has expired at {@code timestamp}. */
     final long getCutoff(long timestamp) {
-        return retention == null
-                ? Long.MIN_VALUE
-                : TimeUnit.MILLISECONDS.toMicros(timestamp - retention.period().toMillis());
+        return retention == null ? Long.MIN_VALUE : retention.getCutoffMicros(timestamp);
     }
 
     /** Returns the column that rows expire by, or -1. */

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class CatalogCodec {
-    private static final int FORMAT_VERSION = 3;
+    private static final int MIN_FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final byte[] REMOVED = new byte[0];
     private static final String HEADER = "header/";
     private static final String TABLE = CatalogDifference.TABLE_PREFIX;
@@ -232,6 +233,6 @@ public final class CatalogCodec {
     }
 
     private static int readFormatVersion(ByteReader reader) {
-        return reader.readVersion("catalog entry", FORMAT_VERSION, FORMAT_VERSION);
+        return reader.readVersion("catalog entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
     }
 }

@@ -56,6 +56,6 @@ public record CatalogTable(
         return new CatalogTable(
                 TableDefinition.readFrom(reader),
                 reader.readList(ExpressionCodec::read),
-                reader.readNullable(TableRetention::readFrom));
+                reader.readNullable(_ -> TableRetention.readFrom(reader, formatVersion)));
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.plan.catalog;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,22 +11,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param verifier null if the user has no password and so cannot log in
  * @param superuser whether the user holds every grant and manages users, sources and sinks
+ * @param nonce a random value that distinguishes the user from earlier users of the same name; {@link #NO_NONCE} for a
+ *     cluster's first user and for those that were stored before catalog format 4
  */
 public record CatalogUser(
         String name,
         @Nullable ScramVerifier verifier,
         boolean superuser,
         List<Grant> grants,
-        List<RevokedToken> revokedTokens) {
+        List<RevokedToken> revokedTokens,
+        long nonce) {
+    public static final long NO_NONCE = 0;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     /** A bearer token that is refused before its expiry, identified by the start of its signature. */
     public record RevokedToken(long signaturePrefix, long expiryMillis) {}
 
     public CatalogUser(String name, @Nullable ScramVerifier verifier, boolean superuser, List<Grant> grants) {
-        this(name, verifier, superuser, grants, List.of());
+        this(name, verifier, superuser, grants, List.of(), NO_NONCE);
+    }
+
+    /** Returns a user with a new nonce, and without a password or grants. */
+    public static CatalogUser createWithNonce(String name) {
+        return new CatalogUser(name, null, false, List.of(), List.of(), RANDOM.nextLong(NO_NONCE + 1, Long.MAX_VALUE));
     }
 
     public CatalogUser withRevokedTokens(List<RevokedToken> tokens) {
-        return new CatalogUser(name, verifier, superuser, grants, tokens);
+        return new CatalogUser(name, verifier, superuser, grants, tokens, nonce);
     }
 
     public boolean hasGrant(Grant required) {
@@ -33,7 +46,7 @@ public record CatalogUser(
     }
 
     public CatalogUser withGrants(List<Grant> newGrants) {
-        return new CatalogUser(name, verifier, superuser, newGrants, revokedTokens);
+        return new CatalogUser(name, verifier, superuser, newGrants, revokedTokens, nonce);
     }
 
     void writeTo(ByteWriter writer) {
@@ -43,7 +56,8 @@ public record CatalogUser(
                 .writeList(grants, Grant::writeTo)
                 .writeList(
                         revokedTokens,
-                        (token, _) -> writer.writeLong(token.signaturePrefix).writeVarint(token.expiryMillis));
+                        (token, _) -> writer.writeLong(token.signaturePrefix).writeVarint(token.expiryMillis))
+                .writeLong(nonce);
     }
 
     static CatalogUser readFrom(ByteReader reader, int formatVersion) {
@@ -54,6 +68,7 @@ public record CatalogUser(
                 reader.readList(Grant::readFrom),
                 formatVersion < 3
                         ? List.of()
-                        : reader.readList(_ -> new RevokedToken(reader.readLong(), reader.readVarint())));
+                        : reader.readList(_ -> new RevokedToken(reader.readLong(), reader.readVarint())),
+                formatVersion < 4 ? NO_NONCE : reader.readLong());
     }
 }

@@ -3,11 +3,14 @@ package dev.lockstep.plan.catalog;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlanCodec;
 import dev.lockstep.plan.logical.SortKey;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view. A materialized view is maintained and is read through a {@code ViewScan}; the plan of a plain view is inlined
@@ -18,6 +21,7 @@ import java.util.List;
  * @param dependencyIds the relations that the query names directly, plain views included
  * @param historyRetention how long feed cursors of a materialized view stay valid
  * @param bindingRevision the {@link #BINDING_REVISION} of the release that bound {@code plan}
+ * @param zone that of the creating session; null if unknown, as for a view that was stored before catalog format 4
  */
 public record CatalogView(
         int id,
@@ -29,14 +33,15 @@ public record CatalogView(
         String queryText,
         List<Integer> dependencyIds,
         Duration historyRetention,
-        int bindingRevision)
+        int bindingRevision,
+        @Nullable SqlTimeZone zone)
         implements CatalogRelation {
     /** Grows with each release in which the binder gives a query another plan. */
     public static final int BINDING_REVISION = 2;
 
     public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofMinutes(10);
 
-    /** Creates a view that this release has bound. */
+    /** Creates a view that this release has bound, in an unknown zone. */
     public CatalogView(
             int id,
             String name,
@@ -57,7 +62,8 @@ public record CatalogView(
                 queryText,
                 dependencyIds,
                 historyRetention,
-                BINDING_REVISION);
+                BINDING_REVISION,
+                null);
     }
 
     /** Returns this view with the columns and the plan of {@code bound}, as bound by this release. */
@@ -71,12 +77,24 @@ public record CatalogView(
                 bound.ordering,
                 queryText,
                 dependencyIds,
-                historyRetention);
+                historyRetention,
+                BINDING_REVISION,
+                zone);
     }
 
     public CatalogView withHistoryRetention(Duration retention) {
         return new CatalogView(
-                id, name, columns, materialized, plan, ordering, queryText, dependencyIds, retention, bindingRevision);
+                id,
+                name,
+                columns,
+                materialized,
+                plan,
+                ordering,
+                queryText,
+                dependencyIds,
+                retention,
+                bindingRevision,
+                zone);
     }
 
     void writeTo(ByteWriter writer) {
@@ -89,7 +107,8 @@ public record CatalogView(
                 .writeString(queryText)
                 .writeIntList(dependencyIds)
                 .writeVarint(historyRetention.toMillis())
-                .writeVarint(bindingRevision);
+                .writeVarint(bindingRevision)
+                .writeNullable(zone, (value, _) -> writer.writeString(TimeZoneNames.getUnambiguousName(value)));
     }
 
     static CatalogView readFrom(ByteReader reader, int formatVersion) {
@@ -103,6 +122,7 @@ public record CatalogView(
                 reader.readString(),
                 reader.readIntList(),
                 Duration.ofMillis(reader.readVarint()),
-                formatVersion >= 3 ? reader.readVarintAsInt() : 1);
+                formatVersion >= 3 ? reader.readVarintAsInt() : 1,
+                formatVersion >= 4 ? reader.readNullable(_ -> TimeZoneNames.getZone(reader.readString())) : null);
     }
 }

@@ -2,20 +2,45 @@ package dev.lockstep.plan.catalog;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Expiry of a table's rows. At timestamp t the table holds no row with {@code column + period <= t}; a row whose column
  * is NULL never expires.
  *
  * @param columnIndex a timestamp or timestamptz column
+ * @param zone in which a timestamp column is read; UTC for a timestamptz column
  */
-public record TableRetention(int columnIndex, Duration period) {
-    void writeTo(ByteWriter writer) {
-        writer.writeVarint(columnIndex).writeVarint(period.toMillis());
+public record TableRetention(int columnIndex, Duration period, SqlTimeZone zone) {
+    /** Creates a retention whose column is in UTC. */
+    public TableRetention(int columnIndex, Duration period) {
+        this(columnIndex, period, SqlTimeZone.UTC);
     }
 
-    static TableRetention readFrom(ByteReader reader) {
-        return new TableRetention(reader.readVarintAsInt(), Duration.ofMillis(reader.readVarint()));
+    /**
+     * Returns the latest value of the column that has expired at {@code timestamp}. It never decreases: a local time that
+     * occurs twice expires by its second occurrence.
+     */
+    public long getCutoffMicros(long timestamp) {
+        long instant = TimeUnit.MILLISECONDS.toMicros(timestamp - period.toMillis());
+        return zone.isUtc()
+                ? instant
+                : Math.min(zone.toLocal(instant), zone.toLocal(zone.findNextTransition(instant)) - 1);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarint(columnIndex)
+                .writeVarint(period.toMillis())
+                .writeString(TimeZoneNames.getUnambiguousName(zone));
+    }
+
+    static TableRetention readFrom(ByteReader reader, int formatVersion) {
+        return new TableRetention(
+                reader.readVarintAsInt(),
+                Duration.ofMillis(reader.readVarint()),
+                formatVersion >= 4 ? TimeZoneNames.getZone(reader.readString()) : SqlTimeZone.UTC);
     }
 }

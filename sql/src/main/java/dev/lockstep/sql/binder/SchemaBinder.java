@@ -140,7 +140,9 @@ final class SchemaBinder {
                 query.getVisibleOrdering(),
                 create.queryText(),
                 List.copyOf(context.getReferencedRelationIds()),
-                Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION));
+                Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION),
+                CatalogView.BINDING_REVISION,
+                context.getZone());
     }
 
     /** The replacement gets a new id, so that it still follows the relations that it reads, and inherits the grants. */
@@ -178,8 +180,8 @@ final class SchemaBinder {
         }
         CatalogRelation altered = switch (relation) {
             case CatalogTable table ->
-                table.withRetention(
-                        TableBinder.bindRetention(table.definition(), options, isReset ? null : table.retention()));
+                table.withRetention(TableBinder.bindRetention(
+                        table.definition(), options, isReset ? null : table.retention(), context.getZone()));
             case CatalogView view ->
                 view.withHistoryRetention(Objects.requireNonNullElse(
                         options.takeDuration(HISTORY_RETENTION), CatalogView.DEFAULT_HISTORY_RETENTION));

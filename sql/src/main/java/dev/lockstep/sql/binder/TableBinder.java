@@ -6,6 +6,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
@@ -53,16 +54,17 @@ final class TableBinder {
                 columns,
                 create.primaryKey().stream().map(keyless::getColumnIndex).toList());
         Options options = new Options(create.options());
-        TableRetention retention = bindRetention(definition, options, null);
+        TableRetention retention = bindRetention(definition, options, null, context.getZone());
         options.checkAllTaken();
         return new CatalogTable(definition, defaults, retention);
     }
 
-    /** Takes the retention options; one that is absent keeps its value in {@code current}. */
+    /** Takes the retention options; one that is absent keeps its value in {@code current}. The zone goes with the column. */
     static @Nullable TableRetention bindRetention(
-            TableDefinition table, Options options, @Nullable TableRetention current) {
+            TableDefinition table, Options options, @Nullable TableRetention current, SqlTimeZone sessionZone) {
         Duration period = options.takeDuration(RETENTION);
         String columnName = options.takeText(RETENTION_COLUMN);
+        SqlTimeZone zone = current != null && columnName == null ? current.zone() : sessionZone;
         if (current != null) {
             period = Objects.requireNonNullElse(period, current.period());
             columnName = Objects.requireNonNullElse(
@@ -81,7 +83,7 @@ final class TableBinder {
                     RETENTION_COLUMN,
                     "must name a timestamp or timestamptz column, not one of type " + kind.getSqlName());
         }
-        return new TableRetention(columnIndex, period);
+        return new TableRetention(columnIndex, period, kind == TypeKind.TIMESTAMP ? zone : SqlTimeZone.UTC);
     }
 
     /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */

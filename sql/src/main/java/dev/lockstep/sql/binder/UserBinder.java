@@ -56,8 +56,7 @@ final class UserBinder {
         } else if (Objects.equals(define.password(), "")) {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "password must not be empty");
         }
-        CatalogUser user =
-                define.isNew() ? new CatalogUser(define.name(), null, false, List.of()) : getUser(define.name());
+        CatalogUser user = define.isNew() ? CatalogUser.createWithNonce(define.name()) : getUser(define.name());
         ScramVerifier verifier =
                 define.password() == null ? user.verifier() : ScramVerifier.fromPassword(define.password());
         next.putUser(new CatalogUser(
@@ -65,7 +64,8 @@ final class UserBinder {
                 verifier,
                 Objects.requireNonNullElse(define.superuser(), user.superuser()),
                 user.grants(),
-                define.password() == null ? user.revokedTokens() : List.of()));
+                define.password() == null ? user.revokedTokens() : List.of(),
+                user.nonce()));
         return define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
     }
 

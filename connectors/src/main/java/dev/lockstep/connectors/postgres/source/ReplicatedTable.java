@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Applies the streamed changes of one table. An update replaces its row, which may have expired here. Only one that keeps
@@ -139,9 +138,8 @@ final class ReplicatedTable {
 
     private boolean hasExpired(Tuple row, TableRetention retention) {
         long timeMicros = target.convertValue(row, retention.columnIndex());
-        long cutoffMillis =
-                cluster.gateway().getPublishedTimestamp() - retention.period().toMillis();
-        return Words.isInline(timeMicros) && timeMicros <= TimeUnit.MILLISECONDS.toMicros(cutoffMillis);
+        return Words.isInline(timeMicros)
+                && timeMicros <= retention.getCutoffMicros(cluster.gateway().getPublishedTimestamp());
     }
 
     private List<Object> getKey(Tuple row) {
