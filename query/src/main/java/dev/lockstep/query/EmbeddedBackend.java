@@ -18,10 +18,12 @@ import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.Grant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -141,6 +143,11 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
             @Override
             public void setUser(String userName, long loginVersion) {
                 // Only a cluster checks the grants again at the commit.
+            }
+
+            @Override
+            public void requireGrants(Set<Grant> grants) {
+                // As in setUser.
             }
 
             @Override

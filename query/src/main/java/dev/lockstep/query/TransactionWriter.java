@@ -2,6 +2,8 @@ package dev.lockstep.query;
 
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.Grant;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Uploads one transaction in chunks. Nothing is applied before the commit, so the caller may abandon it. */
@@ -14,6 +16,9 @@ public interface TransactionWriter {
 
     /** Makes {@link #commit} fail unless the user who had this name at loginVersion may still write the tables. */
     void setUser(String userName, long loginVersion);
+
+    /** Makes {@link #commit} also fail unless that user still holds grants, except those on dropped relations. */
+    void requireGrants(Set<Grant> grants);
 
     /** Validates the later chunks against a catalog that has the transaction's own DDL. */
     void setCatalog(Catalog pendingCatalog);

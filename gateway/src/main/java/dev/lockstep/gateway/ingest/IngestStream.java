@@ -191,9 +191,7 @@ public final class IngestStream {
             addRefusal(entry.refusal);
             return completedFuture(null);
         }
-        entry.tables.addAll(segment.tables());
-        entry.userName = segment.userName();
-        entry.checkedVersion = Math.min(entry.checkedVersion, segment.checkedVersion());
+        entry.addRequirements(segment);
         long sizeBytes = segment.bytes().length + ENTRY_OVERHEAD_BYTES;
         openEntry = isLast ? null : entry;
         if (isLast) {

@@ -1,10 +1,13 @@
 package dev.lockstep.gateway.ingest;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +35,13 @@ final class PendingEntry {
     @Nullable
     String userName;
 
+    /** The other grants that the user must still hold then. */
+    Set<Grant> requiredGrants = Set.of();
+
+    /** The source that must still exist then, if any. */
+    @Nullable
+    Integer sourceId;
+
     /** The oldest catalog version under which the tables and grants of a chunk were checked. */
     long checkedVersion = Long.MAX_VALUE;
 
@@ -57,6 +67,17 @@ final class PendingEntry {
 
     PendingEntry(long firstSequence) {
         this.firstSequence = firstSequence;
+    }
+
+    /** Adds what the commit of a chunk depends on. */
+    void addRequirements(ValidSegment segment) {
+        tables.addAll(segment.tables());
+        userName = segment.userName();
+        sourceId = segment.sourceId() == null ? sourceId : segment.sourceId();
+        checkedVersion = Math.min(checkedVersion, segment.checkedVersion());
+        if (!requiredGrants.containsAll(segment.requiredGrants())) {
+            requiredGrants = Sets.union(requiredGrants, segment.requiredGrants()).immutableCopy();
+        }
     }
 
     long getNextSequence() {

@@ -6,8 +6,11 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.transport.Environment;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,8 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     private final IngestStream stream;
     private final SegmentValidator validator = SegmentValidator.forBoundStatements();
     private final CompletableFuture<Long> commitTimestamp = new CompletableFuture<>();
+
+    private final Set<Grant> requiredGrants = new HashSet<>();
 
     private @Nullable Catalog pendingCatalog;
     private UnaryOperator<ValidSegment> authorizer = UnaryOperator.identity();
@@ -45,8 +50,13 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
 
     @Override
     public void setUser(String userName, long loginVersion) {
-        authorizer = segment -> segment.withUser(userName);
+        authorizer = segment -> segment.withUser(userName, requiredGrants);
         stream.setLoginVersion(loginVersion);
+    }
+
+    @Override
+    public void requireGrants(Set<Grant> grants) {
+        requiredGrants.addAll(grants);
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Consumer;
@@ -29,13 +31,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param userName the user who must still be allowed to write the tables at the commit, or null for the system
  * @param checkedVersion the catalog version under which that was checked, or 0
+ * @param requiredGrants the other grants that the user must still hold at the commit
+ * @param sourceId the source that must still exist at the commit, or null
  */
 public record ValidSegment(
         byte[] bytes,
         int transactionCount,
         List<TableDefinition> tables,
         @Nullable String userName,
-        long checkedVersion) {
+        long checkedVersion,
+        Set<Grant> requiredGrants,
+        @Nullable Integer sourceId) {
     /** Validators keep their buffers. They are pooled, not thread-local, because HTTP requests run on virtual threads. */
     private static final Queue<SegmentValidator> IDLE_VALIDATORS = new ArrayBlockingQueue<>(16);
 
@@ -43,11 +49,17 @@ public record ValidSegment(
     private static final long MAX_POOLED_WORD_COUNT = 1 << 18;
 
     public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
-        this(bytes, transactionCount, tables, null, 0);
+        this(bytes, transactionCount, tables, null, 0, Set.of(), null);
     }
 
-    public ValidSegment withUser(String name) {
-        return new ValidSegment(bytes, transactionCount, tables, name, 0);
+    /** Returns a segment that commits only while the user may write its tables and holds grants. */
+    public ValidSegment withUser(String name, Set<Grant> grants) {
+        return new ValidSegment(bytes, transactionCount, tables, name, 0, Set.copyOf(grants), sourceId);
+    }
+
+    /** Returns a segment that commits only while the source with this id exists. */
+    public ValidSegment withSource(int id) {
+        return new ValidSegment(bytes, transactionCount, tables, userName, 0, requiredGrants, id);
     }
 
     /** Validates a client's segment on the calling thread, against the tables and the user's grants in catalog. */
@@ -76,7 +88,7 @@ public record ValidSegment(
         if (summary.changeCount() * maxColumnCount <= MAX_POOLED_WORD_COUNT) {
             IDLE_VALIDATORS.offer(validator);
         }
-        return new ValidSegment(segment.getBytes(), summary.transactionCount(), tables, userName, catalog.getVersion());
+        return new ValidSegment(segment.getBytes(), summary.transactionCount(), tables, userName, catalog.getVersion(), Set.of(), null);
     }
 
     static ValidSegment validate(
@@ -95,14 +107,16 @@ public record ValidSegment(
         return summary;
     }
 
-    /** Throws unless the entry's tables still exist in catalog and its user, if it has one, may write them. */
+    /** Throws unless the entry's tables and source still exist in catalog, and its user still holds the grants that it needs. */
     static void checkWritable(Catalog catalog, long loginVersion, PendingEntry entry) {
         String userName = entry.userName;
-        if (userName != null) {
-            catalog.getUser(userName, loginVersion);
-        }
+        CatalogUser user = userName == null ? null : catalog.getUser(userName, loginVersion);
         if (entry.checkedVersion == catalog.getVersion()) {
             return;
+        }
+        Integer sourceId = entry.sourceId;
+        if (sourceId != null && catalog.getConnectors().stream().noneMatch(source -> source.id() == sourceId)) {
+            throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "the source with id=%d was dropped", sourceId);
         }
         entry.tables.stream()
                 .sorted(Comparator.comparingInt(TableDefinition::id))
@@ -115,6 +129,13 @@ public record ValidSegment(
                         getWritableTable(catalog, userName, table.name());
                     }
                 });
+        if (user != null) {
+            // Dropping a relation removes the grants on it, which does not revoke what was read from it.
+            entry.requiredGrants.stream()
+                    .filter(grant -> grant.relationId() == Grant.ALL_RELATIONS
+                            || catalog.findRelation(grant.relationId()) != null)
+                    .forEach(grant -> catalog.checkGrant(user, grant));
+        }
     }
 
     /** Returns the table, or throws unless the user may write it. */
