@@ -43,7 +43,8 @@ class CommitRequirementsTest {
         Catalog catalog = gateway.fetchCatalog().join();
         TransactionWriter writer = gateway.beginTransaction();
         writer.setUser(user, catalog.getVersion());
-        writer.requireGrants(Set.of(new Grant(Privilege.READ, catalog.getTable(table).id())));
+        writer.requireGrants(
+                Set.of(new Grant(Privilege.READ, catalog.getTable(table).id())));
 
         cluster.administrator.execute("REVOKE READ ON %s FROM %s".formatted(table, user));
 

@@ -14,6 +14,7 @@ import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.auth.ScramExchange;
 import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.transport.runtime.LingeringClose;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,7 +23,6 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,6 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 2048;
     private static final int HEARTBEAT_IDLE_MILLIS = 300;
     private static final int AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
-    private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
     /** Legal transitions are in declaration order, and from any state to FAILED. */
     private enum State {
@@ -115,13 +114,12 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         channel.eventLoop().execute(() -> sendLastMessage(lastMessage));
     }
 
-    /** Sends message and lets the client close, because closing with unread input could discard the message. */
     private void sendLastMessage(Message message) {
         if (state != State.FAILED) {
             state = State.FAILED;
             sendMessage(message);
             updateReading();
-            channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            LingeringClose.closeChannel(channel);
         }
     }
 

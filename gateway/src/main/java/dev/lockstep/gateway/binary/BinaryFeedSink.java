@@ -13,8 +13,7 @@ import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
+import dev.lockstep.transport.runtime.LingeringClose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +97,6 @@ final class BinaryFeedSink extends ChannelFeedSink {
 
     @Override
     protected void closeChannel() {
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        LingeringClose.closeChannel(channel);
     }
 }

@@ -5,8 +5,8 @@ import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
+import dev.lockstep.transport.runtime.LingeringClose;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 
 /** The port of the Java client's protocol. */
 public record BinaryService(ConnectionContext context) implements PortProtocol {
@@ -17,8 +17,8 @@ public record BinaryService(ConnectionContext context) implements PortProtocol {
 
     @Override
     public void refuseChannel(Channel channel, LockstepException refusal) {
-        channel.writeAndFlush(FrameEncoder.encodeFrame(
-                        Message.Failure.of(Message.CONNECTION_REQUEST_ID, refusal), channel.alloc()))
-                .addListener(ChannelFutureListener.CLOSE);
+        channel.writeAndFlush(
+                FrameEncoder.encodeFrame(Message.Failure.of(Message.CONNECTION_REQUEST_ID, refusal), channel.alloc()));
+        LingeringClose.closeChannel(channel);
     }
 }

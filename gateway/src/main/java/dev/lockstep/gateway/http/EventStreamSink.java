@@ -14,8 +14,7 @@ import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
+import dev.lockstep.transport.runtime.LingeringClose;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.BitSet;
@@ -137,9 +136,10 @@ final class EventStreamSink extends ChannelFeedSink {
 
     @Override
     protected void closeChannel() {
-        channel.writeAndFlush(
-                        isResponseComplete || isInEvent ? Unpooled.EMPTY_BUFFER : LastHttpContent.EMPTY_LAST_CONTENT)
-                .addListener(ChannelFutureListener.CLOSE);
+        if (!isResponseComplete && !isInEvent) {
+            channel.write(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+        LingeringClose.closeChannel(channel);
     }
 
     /** Reports the failure with an id that is not a cursor, so that an EventSource reconnects for a new snapshot. */

@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +25,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     /** Above this total of all connections, each reads only when its queue is empty. */
     private static final long SHARED_PRESSURE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
-    /** Above this total, a connection that queues more than a small request is closed. */
+    /** Above this total, a connection that queues more than a small request is refused. */
     private static final long MAX_SHARED_BYTES = 3 * SHARED_PRESSURE_BYTES;
 
     private static final long SMALL_REQUEST_BYTES = 8 << 10;
@@ -38,11 +40,15 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     /** The connection has closed, timed out or sent a malformed body. */
     record End() implements Item {}
 
+    /** The gateway has dropped the connection's further input for lack of memory. */
+    record Overflow() implements Item {}
+
     private final Channel channel;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
     private volatile long queuedBytes;
     private volatile boolean isFull;
     private volatile boolean isDiscarding;
+    private boolean hasOverflowed;
     private Runnable inputEndListener = () -> {};
     private boolean hasInputEnded;
     private boolean hasEnded;
@@ -81,7 +87,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
             Thread.currentThread().interrupt();
             item = null;
         }
-        hasEnded |= item == null || item instanceof End;
+        hasEnded |= item == null || item instanceof End || item instanceof Overflow;
         if (item != null && addQueuedBytes(-getSizeBytes(item))) {
             channel.eventLoop().execute(this::updateReading);
         }
@@ -117,24 +123,41 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void addItem(Item item) {
-        if (SHARED_BYTES.get() > MAX_SHARED_BYTES && queuedBytes > SMALL_REQUEST_BYTES && !(item instanceof End)) {
-            discardInput();
-            channel.close();
-        }
-        if (!isDiscarding || item instanceof End) {
-            addQueuedBytes(getSizeBytes(item));
-            items.add(item);
-        }
         if (item instanceof End) {
+            enqueueItem(item);
             handleInputEnd();
+        } else if (!hasOverflowed && !isDiscarding) {
+            if (SHARED_BYTES.get() > MAX_SHARED_BYTES && queuedBytes > SMALL_REQUEST_BYTES) {
+                dropQueuedInput();
+            } else {
+                enqueueItem(item);
+            }
         }
         updateReading();
+    }
+
+    private void enqueueItem(Item item) {
+        addQueuedBytes(getSizeBytes(item));
+        items.add(item);
+    }
+
+    /** Keeps only the head of the next request, so that its client gets an error response. */
+    private void dropQueuedInput() {
+        hasOverflowed = true;
+        List<Item> droppedItems = new ArrayList<>();
+        items.drainTo(droppedItems);
+        droppedItems.forEach(item -> addQueuedBytes(-getSizeBytes(item)));
+        if (!droppedItems.isEmpty() && droppedItems.getFirst() instanceof Head head) {
+            enqueueItem(head);
+        }
+        enqueueItem(new Overflow());
     }
 
     /** Drops the queued input and all later input. */
     synchronized void discardInput() {
         addQueuedBytes(-queuedBytes);
         isDiscarding = true;
+        isFull = false;
         items.clear();
     }
 
@@ -150,7 +173,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void updateReading() {
-        channel.config().setAutoRead(!isFull);
+        channel.config().setAutoRead(!isFull || hasOverflowed);
     }
 
     private static long getSizeBytes(Item item) {

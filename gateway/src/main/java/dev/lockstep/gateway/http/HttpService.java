@@ -5,10 +5,12 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
+import dev.lockstep.transport.runtime.LingeringClose;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
@@ -50,7 +52,7 @@ public final class HttpService implements PortProtocol {
                 HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
             }
             inbox.discardInput();
-            closeAfterWrites(channel);
+            LingeringClose.closeChannel(channel);
         });
     }
 
@@ -58,15 +60,13 @@ public final class HttpService implements PortProtocol {
         HttpInbox inbox = new HttpInbox(channel);
         // A client may end its input and still await the response.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.pipeline()
-                .addLast(new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES), inbox);
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_CHUNK_BYTES);
+        // The inbox bounds the pipelined requests by back-pressure, whereas the codec would close the connection.
+        channel.pipeline().addLast(new HttpServerCodec(limits, Integer.MAX_VALUE), inbox);
         return inbox;
-    }
-
-    /** An empty buffer is legal in every state of the encoder, and completes after what precedes it. */
-    private static void closeAfterWrites(Channel channel) {
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).awaitUninterruptibly(IDLE_TIMEOUT.toMillis());
-        channel.close();
     }
 
     private void serveConnection(Channel channel, HttpInbox inbox) {
@@ -78,7 +78,7 @@ public final class HttpService implements PortProtocol {
             }
         } finally {
             inbox.discardInput();
-            closeAfterWrites(channel);
+            LingeringClose.closeChannel(channel);
         }
     }
 
@@ -88,6 +88,7 @@ public final class HttpService implements PortProtocol {
             Throwable cause = exchange.request.decoderResult().cause();
             ErrorCode code =
                     cause instanceof TooLongFrameException ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_REQUEST;
+            exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             exchange.sendFailure(new LockstepException(code, "malformed HTTP request: " + cause.getMessage()));
             return false;
         }

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.http;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
@@ -85,7 +87,12 @@ final class RequestBody extends InputStream {
             firstReadHandler.run();
         }
         while (position == bytes.length && !isLast) {
-            if (!(inbox.takeItem(IDLE_TIMEOUT) instanceof HttpInbox.Content content)) {
+            HttpInbox.Item item = inbox.takeItem(IDLE_TIMEOUT);
+            if (item instanceof HttpInbox.Overflow) {
+                throw new LockstepException(
+                        ErrorCode.OVERLOADED, "the gateway has no memory for the request body; retry later");
+            }
+            if (!(item instanceof HttpInbox.Content content)) {
                 throw new EOFException("the request body is incomplete");
             }
             bytes = content.bytes();

@@ -7,7 +7,6 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sequencer.EntryOutcome;
-import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,7 +75,8 @@ final class PendingEntry {
         sourceId = segment.sourceId() == null ? sourceId : segment.sourceId();
         checkedVersion = Math.min(checkedVersion, segment.checkedVersion());
         if (!requiredGrants.containsAll(segment.requiredGrants())) {
-            requiredGrants = Sets.union(requiredGrants, segment.requiredGrants()).immutableCopy();
+            requiredGrants =
+                    Sets.union(requiredGrants, segment.requiredGrants()).immutableCopy();
         }
     }
 

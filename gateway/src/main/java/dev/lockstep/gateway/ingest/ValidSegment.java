@@ -88,7 +88,8 @@ public record ValidSegment(
         if (summary.changeCount() * maxColumnCount <= MAX_POOLED_WORD_COUNT) {
             IDLE_VALIDATORS.offer(validator);
         }
-        return new ValidSegment(segment.getBytes(), summary.transactionCount(), tables, userName, catalog.getVersion(), Set.of(), null);
+        return new ValidSegment(
+                segment.getBytes(), summary.transactionCount(), tables, userName, catalog.getVersion(), Set.of(), null);
     }
 
     static ValidSegment validate(
