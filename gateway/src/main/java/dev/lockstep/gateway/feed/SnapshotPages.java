@@ -48,7 +48,16 @@ final class SnapshotPages {
 
     private static final long ENTRY_OVERHEAD_BYTES = 1024;
 
-    record Key(FeedView view, FeedFormat format, long timestamp, int pageIndex) {}
+    /**
+     * Two reads of one snapshot may end their pages at different rows, so a page is shared only by those who received its predecessor.
+     *
+     * @param continuation the predecessor's {@link Page#nextPage}, compared by identity; null for the first page
+     */
+    record Key(
+            FeedView view,
+            FeedFormat format,
+            long timestamp,
+            @Nullable Supplier<CompletableFuture<RowPage>> continuation) {}
 
     record Page(List<EncodedRows> parts, @Nullable Supplier<CompletableFuture<RowPage>> nextPage) {
         long getSizeBytes() {
@@ -82,7 +91,7 @@ final class SnapshotPages {
         Map<Integer, Set<Key>> keysByViewId = new TreeMap<>();
         for (Subscriber subscriber : subscribers) {
             for (FeedView view : subscriber.views) {
-                Key key = new Key(view, subscriber.format, timestamp, 0);
+                Key key = new Key(view, subscriber.format, timestamp, null);
                 if (!cachedPages.containsKey(key)
                         && pagesInProgress.putIfAbsent(key, new CompletableFuture<>()) == null) {
                     keysByViewId
@@ -119,24 +128,23 @@ final class SnapshotPages {
         }
     }
 
-    private void readFirstPage(Key key) {
-        readPage(key, () -> context.source().readSnapshot(key.view(), key.timestamp()));
-    }
-
-    /** Returns the page, calling reader only if it is neither cached nor in progress. */
-    CompletableFuture<Page> getPage(Key key, Supplier<CompletableFuture<RowPage>> reader) {
+    /** Returns the page, which is read only if it is neither cached nor in progress. */
+    CompletableFuture<Page> getPage(Key key) {
         Page cached = cachedPages.get(key);
         if (cached != null) {
             return CompletableFuture.completedFuture(cached);
         }
         if (!pagesInProgress.containsKey(key)) {
             pagesInProgress.put(key, new CompletableFuture<>());
-            readPage(key, reader);
+            readPage(key);
         }
         return requireNonNull(pagesInProgress.get(key));
     }
 
-    private void readPage(Key key, Supplier<CompletableFuture<RowPage>> reader) {
+    private void readPage(Key key) {
+        Supplier<CompletableFuture<RowPage>> reader = key.continuation() != null
+                ? key.continuation()
+                : () -> context.source().readSnapshot(key.view(), key.timestamp());
         enqueueRead(
                 () -> reader.get().thenApplyAsync(rows -> encodePage(key, rows), encoder),
                 page -> completePage(key, page),
@@ -146,7 +154,7 @@ final class SnapshotPages {
     /** Cuts the pages from the rows that pass sharedFilter. If those are too many or anything fails, each is read by itself. */
     private void readSharedRows(List<Key> keys, @Nullable Expression sharedFilter) {
         if (keys.size() <= 1) {
-            keys.forEach(this::readFirstPage);
+            keys.forEach(this::readPage);
             return;
         }
         FeedView view = keys.getFirst().view();
@@ -161,7 +169,7 @@ final class SnapshotPages {
                         .thenApplyAsync(shared -> cutPages(shared, keys), encoder),
                 pages -> IntStream.range(0, keys.size())
                         .forEach(index -> completePage(keys.get(index), pages.get(index))),
-                _ -> keys.forEach(this::readFirstPage));
+                _ -> keys.forEach(this::readPage));
     }
 
     private CompletableFuture<SharedRows> collectRows(SharedRows shared, CompletableFuture<RowPage> page) {

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.RowPage;
@@ -61,28 +62,25 @@ final class SnapshotStream {
 
     private void sendView(int viewIndex) {
         if (viewIndex < subscriber.views.size()) {
-            sendPage(
-                    viewIndex,
-                    0,
-                    () -> context.source().readSnapshot(subscriber.views.get(viewIndex), subscriber.cursor));
+            sendPage(viewIndex, null);
         } else {
             subscriber.deliverEvent(new FeedEvent(subscriber.cursor, true, true, errors.isEmpty(), List.of(), errors));
             completionHandler.run();
         }
     }
 
-    private void sendPage(int viewIndex, int pageIndex, Supplier<CompletableFuture<RowPage>> reader) {
+    private void sendPage(int viewIndex, @Nullable Supplier<CompletableFuture<RowPage>> continuation) {
         FeedFormat format =
                 subscriber.withheldSnapshots.containsKey(viewIndex) ? ColumnarFormat.INSTANCE : subscriber.format;
-        var key = new SnapshotPages.Key(subscriber.views.get(viewIndex), format, subscriber.cursor, pageIndex);
+        var key = new SnapshotPages.Key(subscriber.views.get(viewIndex), format, subscriber.cursor, continuation);
         writabilityWaiter.accept(
                 subscriber,
                 () -> context.whenComplete(
-                        pages.getPage(key, reader),
+                        pages.getPage(key),
                         page -> {
                             deliverParts(viewIndex, page.parts());
                             if (page.nextPage() != null) {
-                                sendPage(viewIndex, pageIndex + 1, page.nextPage());
+                                sendPage(viewIndex, page.nextPage());
                             } else {
                                 sendView(viewIndex + 1);
                             }

@@ -34,6 +34,9 @@ final class CheckingSubscriber {
     /** False for a client that keeps nothing but the timestamp. */
     boolean vouchesForCursor;
 
+    /** Whether the sink becomes unwritable after each part of a snapshot. */
+    boolean blocksInSnapshot;
+
     Long cursor;
     LockstepException failure;
     int eventCount;
@@ -155,6 +158,7 @@ final class CheckingSubscriber {
         @Override
         public void handleEvent(FeedEvent event) {
             pendingParts.addAll(event.parts());
+            isWritable &= !(blocksInSnapshot && event.isSnapshot());
             if (event.isComplete()) {
                 applyEvent(event, List.copyOf(pendingParts));
                 pendingParts.clear();

@@ -54,8 +54,6 @@ final class FakeFeedSource implements FeedSource {
     static final List<Integer> VIEW_IDS = List.of(1, 2, 3);
     static final int KEY_COUNT = 6;
 
-    private static final int SNAPSHOT_PAGE_ROW_COUNT = 2;
-
     record Row(long key, String label, long amount) {}
 
     private record Step(CompletedTimestamp output, Map<Integer, Map<Row, Long>> contents) {}
@@ -69,6 +67,7 @@ final class FakeFeedSource implements FeedSource {
     private WithheldSnapshots withheldSnapshots = WithheldSnapshots.NONE;
     private Catalog catalog;
     private boolean hasFaults = true;
+    int snapshotPageRowCount = 2;
     int historyReadCount;
     int snapshotReadCount;
     long oldestRetainedTimestamp;
@@ -265,7 +264,7 @@ final class FakeFeedSource implements FeedSource {
     }
 
     private CompletableFuture<RowPage> readPage(List<Map.Entry<Row, Long>> rows) {
-        int rowCount = Math.min(rows.size(), SNAPSHOT_PAGE_ROW_COUNT);
+        int rowCount = Math.min(rows.size(), snapshotPageRowCount);
         ValuePool pool = new ValuePool();
         ByteWriter writer = new ByteWriter();
         new ColumnCodec().encodeBatch(toBatch(rows.subList(0, rowCount), pool), pool, writer);

@@ -1,5 +1,10 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.query.feed.FeedSink;
+import dev.lockstep.query.feed.FeedFormat;
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ErrorCode;
@@ -128,6 +133,46 @@ class FeedHubTest {
         assertThat(subscribers.getFirst().eventCount - eventCount)
                 .as("history is merged into few events")
                 .isLessThan(20);
+    }
+
+    @Test
+    void keepsSnapshotsWholeIfAnEvictedPageIsReadAgainWithOtherBoundaries() {
+        startHealthyHub();
+        simulation.runFor(Duration.ofSeconds(2));
+        List<CheckingSubscriber> subscribers = IntStream.range(0, 20)
+                .mapToObj(_ -> subscribe(0, bindView(1, null)))
+                .toList();
+        CheckingSubscriber early = subscribers.get(18);
+        CheckingSubscriber late = subscribers.get(19);
+        subscribers.forEach(subscriber -> subscriber.setWritable(false));
+        early.blocksInSnapshot = true;
+        early.setWritable(true);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        evictSnapshotPages();
+        source.snapshotPageRowCount = 1;
+        late.setWritable(true);
+        simulation.runFor(Duration.ofSeconds(1));
+        early.blocksInSnapshot = false;
+        early.setWritable(true);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(List.of(early, late)).allMatch(subscriber -> subscriber.snapshotCount == 1);
+    }
+
+    /** Takes a snapshot in a format whose pages exceed the cache. */
+    private void evictSnapshotPages() {
+        FeedFormat largeFormat = (_, _, _, _) -> new byte[33 << 20];
+        FeedSink sink = Reflection.newProxy(FeedSink.class, (_, method, _) -> switch (method.getName()) {
+            case "getFormat" -> largeFormat;
+            case "isWritable" -> true;
+            default -> null;
+        });
+        source.snapshotPageRowCount = Integer.MAX_VALUE;
+        FeedService.Feed feed =
+                hub.openFeed(new FeedRequest("reader", List.of(bindView(2, "key >= 0")), null, 1_000, false), sink);
+        simulation.runFor(Duration.ofMillis(200));
+        feed.close();
     }
 
     @Test
