@@ -210,6 +210,7 @@ public final class PlanManager {
         tables.setCatalogs(List.of(activeCatalog));
         unused.values().forEach(this::dropOperator);
         failedViews.keySet().removeAll(next.rebuiltViewIds());
+        next.rebuiltViewIds().forEach(this::registerRebuiltView);
         for (int viewId : List.copyOf(failedViews.keySet())) {
             if (active.getPlan().findSink(viewId) == null) {
                 failedViews.remove(viewId);
@@ -279,10 +280,24 @@ public final class PlanManager {
         change.applyToGraph(operatorSource).forEach((id, operator) -> {
             if (operator instanceof SinkOperator sink && !sink.isPublishing()) {
                 sink.startPublishing();
-                sink.registerViews(
-                        reader, active.getOperator(active.getInputIds(id).getFirst()));
+                sink.getViewIds().forEach(viewId -> registerView(id, viewId));
             }
         });
+    }
+
+    /** The sink of a rebuilt view is not new if it has kept running for another view. */
+    private void registerRebuiltView(int viewId) {
+        PhysicalNode sink = active.getPlan().findSink(viewId);
+        if (sink != null) {
+            registerView(sink.id(), viewId);
+        }
+    }
+
+    private void registerView(int sinkId, int viewId) {
+        if (active.getOperator(sinkId) instanceof SinkOperator sink) {
+            sink.registerView(
+                    reader, viewId, active.getOperator(active.getInputIds(sinkId).getFirst()));
+        }
     }
 
     /** Frees the state of the failed operators, whose views are empty from now on. */

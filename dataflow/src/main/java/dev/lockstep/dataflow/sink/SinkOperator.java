@@ -117,12 +117,10 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         collector = newCollector;
     }
 
-    /** Makes the views readable; {@code input} is the operator that feeds this sink. */
-    public void registerViews(ShardReader reader, StreamOperator input) {
-        for (int route = 0; route < routeCount; route++) {
-            if (!hasFailed()) {
-                reader.setView(getViewIds().get(route), createSource(route, input));
-            }
+    /** Makes one of the views readable; {@code input} is the operator that feeds this sink. */
+    public void registerView(ShardReader reader, int viewId, StreamOperator input) {
+        if (!hasFailed()) {
+            reader.setView(viewId, createSource(getViewIds().indexOf(viewId), input));
         }
     }
 
