@@ -194,8 +194,13 @@ final class Replica implements ReplicaSupervisor.Listener {
     }
 
     void updateTopology(Topology newTopology, Layout newLayout) {
+        boolean wasServing = topology.isServing(layout.generation());
         topology = newTopology;
         layout = newLayout;
+        if (!wasServing) {
+            // A layout that takes over may have finished the newest timestamp, for which the sequencers still wait.
+            progress.repeatReport();
+        }
         supervisor.updateTopology(newTopology);
         exchange.updateLayout(newLayout);
         configureExchange();

@@ -37,6 +37,26 @@ class RescalingTest {
     }
 
     @Test
+    void issuesTimestampsAfterSwitchToLayoutThatOvertookTheServingOne() {
+        try (TestCluster cluster = new TestCluster(4, 2, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            cluster.getClient().stopTraffic();
+            SimulatedNode drained = cluster.getWorkers().getFirst();
+            SimulatedNode remaining = cluster.getWorkers().getLast();
+            cluster.waitFor(cluster.getClient().getWorkers().getCoordinator().setDraining(drained.getAddress(), true));
+            cluster.simulation.runUntil(() -> cluster.getGenerations(remaining).size() == 2, TestCluster.TIMEOUT);
+            drained.setComputeDelay(Duration.ofSeconds(30));
+            cluster.waitUntil(status -> status.groupCount() == 1);
+            cluster.runForSeconds(1);
+            long switchTimestamp = cluster.getClient().getPublishedTimestamp();
+
+            cluster.runForSeconds(2);
+
+            assertThat(cluster.getClient().getPublishedTimestamp()).isGreaterThan(switchTimestamp + 1_000);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
     void drainsOntoSpare() {
         try (TestCluster cluster = new TestCluster(2, 4)) {
             SimulatedNode spare = cluster.addWorker(TestCluster.WORKER.withSpare(true));

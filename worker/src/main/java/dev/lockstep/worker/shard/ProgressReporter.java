@@ -42,6 +42,13 @@ public final class ProgressReporter {
         inputTimestamp = timestamp;
     }
 
+    /** Sends the last report again, for a receiver that has ignored it. */
+    public void repeatReport() {
+        if (readyTimestamp > 0) {
+            receiver.reportProgress(completedTimestamp, readyTimestamp);
+        }
+    }
+
     void handleFirstExchange(long timestamp) {
         exchangedNanos = getNanos();
         long delayNanos = remainingNanos.getAverage() - leadNanos.getAverage();
