@@ -155,6 +155,40 @@ final class ShardTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void operatorThatCannotBeBuiltFailsItsViewAlone(boolean isTooWide) {
+        PhysicalPlan plan = createPlan(ShardTest::addSum, builder -> {
+            List<Measure> sums = IntStream.range(0, isTooWide ? 2_100 : 1)
+                    .mapToObj(index -> new Measure(call("=", number(1), literal(index)), new Measure.Value(number(1))))
+                    .toList();
+            PhysicalNode groups = builder.add(
+                    new Operator.Aggregate(),
+                    builder.add(new Operator.Combine(List.of(number(0)), sums, true), scanByKey(builder, FACTS)));
+            // Only a keyed table can be probed.
+            TableDefinition probed = TestTables.TABLES.stream()
+                    .filter(table -> table.primaryKey().isEmpty() != isTooWide)
+                    .findFirst()
+                    .orElseThrow();
+            Operator.Join join = new Operator.Join(
+                    JoinKind.INNER, List.of(0), List.of(0), Expressions.TRUE, List.of(0), Operator.RightAccess.TABLE);
+            PhysicalNode joined = builder.add(join, groups, builder.addScan(probed, List.of(0)));
+            builder.add(createSink(JOIN_VIEW, List.of(number(0), number(0)), List.of(), false), joined);
+        });
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, 2), random, new TestSupervisor())) {
+            step(engine, plan);
+            engine.restoreFromCheckpoint(2);
+            while (engine.getShards().getFirst().isBackfilling()) {
+                step(engine, null);
+            }
+            insertRows(FACTS, 0, 10, id -> 0);
+
+            assertThat(listFailedViews(step(engine, null))).containsExactly(JOIN_VIEW);
+            assertThat(engine.readView(SUM_VIEW, timestamp, pool)).containsExactly(List.of(0L, 45L));
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 1024, true", "16, 1024, true", "1, 1025, false", "32, 1025, false"})
     void activatesSmallViewAtOnceWhateverTheShardCount(int shardCount, int rowCount, boolean isActive) {
         try (ReplicatedEngine engine =

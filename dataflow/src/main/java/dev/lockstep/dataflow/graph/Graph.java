@@ -115,17 +115,31 @@ public final class Graph {
             getFeed(scan.tableId()).addJoin(vertex, scan);
         }
         if (operator instanceof LookupJoin join) {
-            PhysicalNode left = plan.getInput(node, 0);
-            int leftSourceId =
-                    left.operator() instanceof Operator.Combine ? left.inputs().getFirst() : left.id();
-            join.connectInputs(inputs, getOperator(leftSourceId));
+            connectJoin(join, node, inputs);
         } else if (operator instanceof ExchangeOperator exchange) {
             exchange.setChannel(getChannel(node.id()));
-            exchangesByChannel.put(getChannel(node.id()), vertex);
         } else if (operator instanceof SinkOperator sink) {
             sinks.put(node.id(), sink);
         }
+        if (node.operator() instanceof Operator.Exchange) {
+            exchangesByChannel.put(getChannel(node.id()), vertex);
+        }
         return vertex;
+    }
+
+    /** A failed input may be a placeholder, which has none of the state that the join would read. */
+    private void connectJoin(LookupJoin join, PhysicalNode node, List<StreamOperator> inputs) {
+        if (join.hasFailed()) {
+            return;
+        }
+        PhysicalNode left = plan.getInput(node, 0);
+        int leftSourceId =
+                left.operator() instanceof Operator.Combine ? left.inputs().getFirst() : left.id();
+        try {
+            join.connectInputs(inputs, getOperator(leftSourceId));
+        } catch (RuntimeException cause) {
+            join.reportBuildFailure(cause);
+        }
     }
 
     private Vertex removeVertex(int nodeId) {
@@ -238,8 +252,8 @@ public final class Graph {
     /** Passes a section to its exchange, and returns whether that is in this graph. */
     boolean receiveSection(Section section) {
         Vertex vertex = exchangesByChannel.get(section.channel());
-        if (vertex != null) {
-            ((ExchangeOperator) vertex.operator).receiveSection(section.body());
+        if (vertex != null && vertex.operator instanceof ExchangeOperator exchange) {
+            exchange.receiveSection(section.body());
             queue.requireFlush(vertex);
         }
         return vertex != null;

@@ -49,14 +49,17 @@ public final class OperatorFactory {
         return new OperatorContext(shard, plan, node, stateName);
     }
 
-    /** Returns the operator, which has already failed if its rows are too wide to store. */
+    /** Returns the operator, or a placeholder that has already failed if it cannot be built, as when its rows are too wide to store. */
     public StreamOperator createOperator(PhysicalPlan plan, PhysicalNode node, String stateName) {
         OperatorContext context = createContext(plan, node, stateName);
         try {
             return createOperator(plan, node, context);
-        } catch (ResourceLimitException limit) {
+        } catch (RuntimeException | StackOverflowError cause) {
+            if (tables == null && !(cause instanceof ResourceLimitException)) {
+                throw cause;
+            }
             StreamOperator placeholder = new UnionOperator(context);
-            shard.failures().reportFailure(placeholder, requireNonNull(limit.getMessage()));
+            placeholder.reportBuildFailure(cause);
             return placeholder;
         }
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.runtime;
 
+import dev.lockstep.state.memory.CorruptStateException;
+import com.google.common.base.Throwables;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -122,6 +124,18 @@ public abstract class StreamOperator {
         }
         timer.returnToOperator(caller);
         scratch.release(mark);
+    }
+
+    /**
+     * Fails this operator because creating or connecting it threw {@code cause}. The plan is in the log, so an exception that ended
+     * the worker would do so at every replay.
+     */
+    public final void reportBuildFailure(Throwable cause) {
+        Throwables.throwIfInstanceOf(cause, CorruptStateException.class);
+        String message = cause instanceof ResourceLimitException
+                ? requireNonNull(cause.getMessage())
+                : "building an operator threw " + cause;
+        context.getShard().failures().reportFailure(this, message);
     }
 
     /** Fails this operator and all that depend on it. Of several causes, each keeps the one that was committed first. */

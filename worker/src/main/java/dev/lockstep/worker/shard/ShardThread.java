@@ -1,5 +1,6 @@
 package dev.lockstep.worker.shard;
 
+import com.google.common.base.Throwables;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -208,7 +209,7 @@ public final class ShardThread {
         });
     }
 
-    /** Runs {@code task} between steps. A {@link LockstepException} fails the future; after closing, it never completes. */
+    /** Runs {@code task} between steps. An exception fails only the future, unless the state is corrupt; after closing, it never completes. */
     public <T> CompletableFuture<T> runRead(Function<Shard, T> task, boolean isUrgent) {
         CompletableFuture<T> result = new CompletableFuture<>();
         execute(() -> {
@@ -218,6 +219,10 @@ public final class ShardThread {
                     runOnEventLoop(() -> result.complete(value));
                 } catch (LockstepException refusal) {
                     runOnEventLoop(() -> result.completeExceptionally(refusal));
+                } catch (RuntimeException | StackOverflowError cause) {
+                    Throwables.throwIfInstanceOf(cause, CorruptStateException.class);
+                    LOGGER.error("A read of shard={} has failed", configuration.shardIndex(), cause);
+                    runOnEventLoop(() -> result.completeExceptionally(LockstepException.from(cause)));
                 }
             });
             runQueuedTasks();
