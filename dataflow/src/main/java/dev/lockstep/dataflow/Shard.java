@@ -149,7 +149,7 @@ public final class Shard implements AutoCloseable {
         return tables.needsMissingRows(tableChanges) || (vote != null && vote.editsKeylessTable());
     }
 
-    /** Starts a timestamp and returns its number of stages without a vote, which is the same on all shards. */
+    /** Starts a timestamp and returns its number of stages without a vote or an activation check, which is the same on all shards. */
     public int beginStep(StepInput input) {
         checkBetweenSteps();
         checkArgument(
@@ -239,6 +239,9 @@ public final class Shard implements AutoCloseable {
             tables.apply(control::pushTableDelta);
         }
         plans.finishStage(stage);
+        if (!hasNextStage() && control.checkActivation(outbox)) {
+            stageCount++;
+        }
         return outbox.takePayloads();
     }
 
@@ -414,6 +417,7 @@ public final class Shard implements AutoCloseable {
             case Section.MISSED_UPDATE_COUNTS -> tables.getMissedUpdates().addRowCounts(section.body());
             case Section.BACKFILL_DONE -> control.getBackfills().receiveReport(section.body());
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
+            case Section.REPLANNED_VIEW_ERRORS -> control.getActivationCheck().receiveErrors(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
             default -> plans.receiveSection(section);
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.dataflow.graph.ActivationCheck;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -44,6 +45,7 @@ public final class ShardControl {
     private final FailureTracker failures;
     private final FailureProposer proposer;
     private final BackfillScheduler backfills;
+    private final ActivationCheck activationCheck;
     private final WorkBudget budget = new WorkBudget(this::monitorStage);
 
     /** By view id, the usage of a failed view before its state was freed. */
@@ -62,6 +64,7 @@ public final class ShardControl {
         this.failures = new FailureTracker(shard, plans, state.loggedFailureId());
         this.proposer = new FailureProposer(shard, plans, failures);
         this.backfills = new BackfillScheduler(shard.shardIndex(), backfillRowsPerStep, plans);
+        this.activationCheck = new ActivationCheck(shard, plans, proposer);
         this.semantics = state.semantics();
     }
 
@@ -129,6 +132,17 @@ public final class ShardControl {
 
     BackfillScheduler getBackfills() {
         return backfills;
+    }
+
+    ActivationCheck getActivationCheck() {
+        return activationCheck;
+    }
+
+    /** Follows the step's last stage, and returns whether it needs one more. Earlier revisions activated without a check. */
+    boolean checkActivation(Outbox outbox) {
+        return backfills.isActivating()
+                && (supervisor == null || semantics.hasRevision(3))
+                && activationCheck.finishStage(outbox);
     }
 
     ControlState getState() {

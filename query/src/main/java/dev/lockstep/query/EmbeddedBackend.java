@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import com.google.common.collect.Maps;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -209,6 +211,13 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
         long commitTimestamp = timestamp;
         while (engine.isBackfilling()) {
             advanceTime(1);
+        }
+        Set<Integer> outdatedViewIds =
+                Maps.filterValues(failedViews, FailureCause::isOutdated).keySet();
+        if (!outdatedViewIds.isEmpty()) {
+            // The other shards hear of a failure at the next timestamp.
+            advanceTime(1);
+            commitCatalog(new CatalogCommit(ViewRebuilds.upgradeViews(getCachedCatalog(), outdatedViewIds)), List.of());
         }
         return commitTimestamp;
     }

@@ -10,7 +10,7 @@ import dev.lockstep.core.ByteWriter;
  * @param timestamp the first timestamp that the operators did not compute
  * @param catalogVersion the latest version at that timestamp; a view with a later creation version is rebuilt
  * @param message names the limit and the value
- * @param isOutdated whether the cause is a change of the {@link SemanticsVersion}, after which the gateways rebuild the views
+ * @param isOutdated whether the gateways rebuild the views, as after a change of the {@link SemanticsVersion}
  */
 public record FailureCause(long id, long timestamp, long catalogVersion, String message, boolean isOutdated) {
     /** The id of a failure that a shard has proposed. */

@@ -37,8 +37,11 @@ public record Section(int channel, ByteReader body) {
     /** The sender's numbers of missed updates, by age. */
     public static final int MISSED_UPDATE_COUNTS = 7;
 
+    /** At an activation, a shard's error counts of the views that move to other operators. */
+    public static final int REPLANNED_VIEW_ERRORS = 8;
+
     /** The lowest channel of an exchange operator. */
-    public static final int FIRST_EXCHANGE = 8;
+    public static final int FIRST_EXCHANGE = 9;
 
     public static Section readFrom(ByteReader payload) {
         return new Section(payload.readVarintAsInt(), payload.readSlice(payload.readInt()));

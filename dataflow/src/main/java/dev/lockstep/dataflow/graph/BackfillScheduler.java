@@ -96,13 +96,18 @@ public final class BackfillScheduler {
         step = BackfillStep.readFrom(body);
     }
 
+    /** Returns whether this timestamp activates the pending plan. Every shard knows from stage 2 on. */
+    public boolean isActivating() {
+        return step != null && step.phase() == BackfillStep.ACTIVATION && plans.isBackfilling();
+    }
+
     /** Activates the views if that is this timestamp's step, and otherwise measures the step. */
     public void finishStep() {
         Backfill backfill = plans.findBackfill();
         if (step == null || backfill == null) {
             return;
         }
-        if (step.phase() == BackfillStep.ACTIVATION) {
+        if (isActivating()) {
             plans.switchPlan();
             proposal = null;
         } else {

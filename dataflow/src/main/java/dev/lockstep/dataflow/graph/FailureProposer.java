@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  * {@code LocalEngine}, the shard decides by itself.
  */
 public final class FailureProposer {
-    private record Report(List<StreamOperator> operators, String message, boolean isRequired, boolean isOutdated) {
-        boolean isDecided() {
-            return operators.stream()
-                    .map(StreamOperator::getFailure)
-                    .allMatch(cause -> cause != null && cause.id() != FailureCause.UNCOMMITTED);
-        }
-    }
+    /** @param viewIds the views that fail besides those of {@code operators}, although their own operators continue */
+    private record Report(
+            List<StreamOperator> operators,
+            Set<Integer> viewIds,
+            String message,
+            boolean isRequired,
+            boolean isOutdated) {}
 
     private record OpenProposal(Report report, CompletableFuture<Boolean> rejection) {}
 
@@ -50,15 +50,20 @@ public final class FailureProposer {
 
     /** Stops operators that cannot continue. */
     public void requireFailure(List<StreamOperator> operators, String message, boolean isOutdated) {
-        Report report = new Report(operators, message, true, isOutdated);
+        Report report = new Report(operators, Set.of(), message, true, isOutdated);
         operators.forEach(operator -> operator.fail(createCause(report)));
         reports.add(report);
+    }
+
+    /** Fails views so that the gateways rebuild them. The other views of their sinks continue. */
+    void requireRebuild(Set<Integer> viewIds, String message) {
+        reports.add(new Report(List.of(), viewIds, message, true, true));
     }
 
     /** Asks to stop operators, which continue until that is decided. */
     public void suggestFailure(List<StreamOperator> operators, String message) {
         if (rejectedTimestamp != shard.store().getTimestamp()) {
-            reports.add(new Report(operators, message, false, false));
+            reports.add(new Report(operators, Set.of(), message, false, false));
         }
     }
 
@@ -77,10 +82,10 @@ public final class FailureProposer {
                 knownId = Math.max(knownId, failure.cause().id());
             }
         }
-        while (!reports.isEmpty() && (supervisor == null || reports.element().isDecided())) {
+        while (!reports.isEmpty() && (supervisor == null || isDecided(reports.element()))) {
             Report report = reports.remove();
             open = null;
-            if (!report.isDecided()) {
+            if (!isDecided(report)) {
                 failures.addFailure(createFailure(report).withId(0));
             }
         }
@@ -96,7 +101,17 @@ public final class FailureProposer {
     /** Returns the failure of an operator that has thrown an unexpected exception. */
     public FailureProposal describeCrash(StreamOperator operator, Throwable cause) {
         return new FailureProposal(
-                createFailure(new Report(List.of(operator), "an operator threw " + cause, true, false)), true, knownId);
+                createFailure(new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false)), true, knownId);
+    }
+
+    /** An operator can be dropped before its failure is proposed, if a plan change abandons its backfill. */
+    private boolean isDecided(Report report) {
+        return report.operators.stream().allMatch(operator -> {
+                    FailureCause cause = operator.getFailure();
+                    return (cause != null && cause.id() != FailureCause.UNCOMMITTED)
+                            || operator.getContext().isDropped();
+                })
+                && failures.listFailedViews().keySet().containsAll(report.viewIds);
     }
 
     private FailureCause createCause(Report report) {
@@ -114,7 +129,7 @@ public final class FailureProposer {
         Iterables.addAll(stopped, ViewErrors.listDependents(report.operators));
         Set<String> neededFingerprints = new HashSet<>();
         Set<String> stateNames = new TreeSet<>();
-        Set<Integer> viewIds = new TreeSet<>();
+        Set<Integer> viewIds = new TreeSet<>(report.viewIds);
         // The backfill comes first, so its duplicates keep their originals running.
         for (StreamOperator operator : plans.listOperators().reversed()) {
             PhysicalNode node = operator.getContext().getNode();

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.graph;
 
+import java.util.Collection;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import dev.lockstep.core.ErrorCode;
@@ -33,6 +34,12 @@ public final class ViewErrors {
 
     /** Returns this shard's counts of the rows that cause errors. */
     public static List<ViewError> listErrors(Graph graph, ErrorCounts counts) {
+        return listErrors(graph.getOperators().values(), counts, SinkOperator::isPublishing);
+    }
+
+    /** Returns this shard's counts of the rows that cause errors in {@code operators}, for the sinks that satisfy {@code sinkFilter}. */
+    static List<ViewError> listErrors(
+            Collection<StreamOperator> operators, ErrorCounts counts, Predicate<SinkOperator> sinkFilter) {
         List<ErrorCounts.Entry> entries = counts.listEntries();
         if (entries.isEmpty()) {
             return List.of();
@@ -40,12 +47,12 @@ public final class ViewErrors {
         Map<Long, List<ErrorCounts.Entry>> entriesByOwner =
                 entries.stream().collect(Collectors.groupingBy(ErrorCounts.Entry::owner));
         List<ViewError> errors = new ArrayList<>();
-        for (StreamOperator operator : graph.getOperators().values()) {
+        for (StreamOperator operator : operators) {
             if (!operator.hasFailed()) {
                 for (ErrorCounts.Entry entry :
                         entriesByOwner.getOrDefault(operator.getContext().getOwner(), List.of())) {
                     Set<Integer> viewIds = entry.viewId() == ErrorCounts.ALL_VIEWS
-                            ? findDependentViews(operator, sink -> sink.isPublishing() && !sink.hasFailed())
+                            ? findDependentViews(operator, sink -> sinkFilter.test(sink) && !sink.hasFailed())
                             : Set.of(entry.viewId());
                     viewIds.forEach(viewId -> errors.add(new ViewError(viewId, entry.code(), entry.count())));
                 }
