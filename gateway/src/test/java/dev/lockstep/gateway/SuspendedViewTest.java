@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +46,18 @@ class SuspendedViewTest {
             assertThatThrownBy(() -> feed.getCompletion().get(1, TimeUnit.MINUTES))
                     .hasMessageContaining("was rebuilt");
         }
+    }
+
+    @Test
+    void keepsViewWithExpensiveLinearWorkInOneLargeTransaction() {
+        client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
+        String query = "SELECT sum(power(1 + id / 1e6, id / 36500.0)) FROM " + table;
+        client.execute("CREATE MATERIALIZED VIEW %s AS %s".formatted(view, query));
+
+        insertNumbers(20_000);
+
+        assertThat((BigDecimal) client.query("SELECT * FROM " + view).getValue(0, 0))
+                .isBetween(new BigDecimal(20_000), new BigDecimal(20_200));
     }
 
     @Test

@@ -16,6 +16,21 @@ public record ViewFailure(FailureCause cause, List<Integer> viewIds, Set<String>
         return new ViewFailure(cause.withId(id), viewIds, stateNames);
     }
 
+    /**
+     * Returns the cause for a view that depends on a stopped operator. A view that a later plan has moved there met no limit itself, so
+     * it is rebuilt automatically. A failure of release 0.1.0 names no views.
+     */
+    public FailureCause getCause(int viewId) {
+        return viewIds.isEmpty() || viewIds.contains(viewId)
+                ? cause
+                : new FailureCause(
+                        cause.id(),
+                        cause.timestamp(),
+                        cause.catalogVersion(),
+                        "it shares an operator with a suspended view",
+                        true);
+    }
+
     public boolean isDeferred() {
         return cause.timestamp() == FailureCause.DEFERRED;
     }

@@ -66,7 +66,7 @@ public final class FailureTracker {
                 }
                 if (failure.cause().equals(operator.getFailure())) {
                     ViewErrors.listViewIds(operator.getContext().getNode())
-                            .forEach(viewId -> addView(viewId, failure.cause()));
+                            .forEach(viewId -> addView(viewId, failure.getCause(viewId)));
                 }
             }
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.plan.physical.Operator;
 import com.google.common.collect.Iterables;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
@@ -126,7 +127,7 @@ public final class WorkLimiter {
         long ownAllowance =
                 NANOS_PER_ROW * (usage.getStepRowCount() + operator.getContext().getRowCount());
         long excessNanos = Math.max(
-                getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance),
+                hasOrderedPartitions(operator) ? getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance) : 0,
                 getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));
         if (excessNanos > MAX_EXCESS_NANOS) {
             proposer.suggestFailure(
@@ -142,6 +143,17 @@ public final class WorkLimiter {
                                     MAX_EXCESS_NANOS / MILLI_NANOS));
         }
         return excessNanos > MAX_EXCESS_NANOS;
+    }
+
+    /**
+     * Returns whether one row's cost can grow with its partition. All other operators are linear in the rows that they count,
+     * however expensive their expressions are, and a join reports when it amplifies its input.
+     */
+    private static boolean hasOrderedPartitions(StreamOperator operator) {
+        Operator definition = operator.getContext().getNode().operator();
+        return definition instanceof Operator.Window
+                || definition instanceof Operator.OrderedAggregate
+                || definition instanceof Operator.TopK;
     }
 
     private void suspendDroppedViews(Map<StreamOperator, Long> nanosBySink) {

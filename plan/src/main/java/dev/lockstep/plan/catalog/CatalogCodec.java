@@ -86,6 +86,12 @@ public final class CatalogCodec {
                 .toList();
     }
 
+    /** Returns whether {@code difference} creates or changes a view. */
+    public static boolean hasChangedViews(byte[] difference) {
+        return selectEntries(CatalogDifference.decode(difference).entries(), VIEW).values().stream()
+                .anyMatch(value -> value.length > 0);
+    }
+
     /** Decodes the value of a table's entry. */
     public static CatalogTable decodeTable(byte[] value) {
         return decodeValue(value, CatalogTable::readFrom).orElseThrow();

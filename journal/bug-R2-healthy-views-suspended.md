@@ -1,0 +1,13 @@
+# R2: healthy views were suspended by a settlement or by their own replacement
+
+**Found by** independent model-run tests of the workers and of client histories.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One settlement suspended a view with `power`, and a plain sum beside it | Any operator that took over 10 µs a row counted as not linear. | Only windows, top-k and ordered aggregates have that allowance. A join is judged by its amplification alone, and all other operators are linear by construction. |
+| A view that was replaced in a slow timestamp was "being dropped", and earlier reads failed with `42P01` | Workers interrupted the dropped view's operators, which its successor shared. | They interrupt a view only if no known later catalog change creates one. |
+| DDL moved a view onto an operator that had just stopped, and it stayed suspended | It inherited the cause. | Such a view gets a cause that the gateways rebuild automatically. |
+
+**Cost.** One timestamp with expensive linear work delays all views for as long as it takes. A replacement waits for the old view's timestamp to end.
+
+**Tests.** `SuspendedViewTest.keepsViewWithExpensiveLinearWorkInOneLargeTransaction` and `PlanChangeTest.replacesViewDuringItsSlowTimestamp`.
