@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.dataflow.graph.ActivationCheck;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -15,6 +14,7 @@ import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.graph.ActivationCheck;
 import dev.lockstep.dataflow.graph.BackfillScheduler;
 import dev.lockstep.dataflow.graph.FailureProposer;
 import dev.lockstep.dataflow.graph.FailureTracker;

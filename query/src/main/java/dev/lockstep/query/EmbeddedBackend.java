@@ -1,10 +1,9 @@
 package dev.lockstep.query;
 
-import com.google.common.collect.Maps;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.SegmentValidator;
 import dev.lockstep.core.ErrorCode;

@@ -21,9 +21,13 @@ final class ViewRefreshTest {
                     CREATE MATERIALIZED VIEW x AS SELECT n FROM pairs WHERE kind = 'x';
                     CREATE MATERIALIZED VIEW y AS SELECT n FROM pairs WHERE kind = 'y'""");
             var catalog = backend.getCachedCatalog();
-            assertThat(catalog.getPhysicalPlan().findSink(catalog.getRelation("x").id()))
-                    .isEqualTo(catalog.getPhysicalPlan().findSink(catalog.getRelation("y").id()));
-            runScript(session, "INSERT INTO t SELECT id, CASE WHEN id = 1 THEN 'x' ELSE 'y' END FROM generate_series(1, 500) id");
+            assertThat(catalog.getPhysicalPlan()
+                            .findSink(catalog.getRelation("x").id()))
+                    .isEqualTo(catalog.getPhysicalPlan()
+                            .findSink(catalog.getRelation("y").id()));
+            runScript(
+                    session,
+                    "INSERT INTO t SELECT id, CASE WHEN id = 1 THEN 'x' ELSE 'y' END FROM generate_series(1, 500) id");
             runScript(session, "DELETE FROM t WHERE id > 2");
             assertThat(backend.getFailedViews()).hasSize(3);
 

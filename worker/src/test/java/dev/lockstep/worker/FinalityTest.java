@@ -23,13 +23,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Published output does not depend on the layout, the limits or the platform of a later replay. */
 class FinalityTest {
-    private static final String PAIRS = """
-        CREATE TABLE a (id bigint PRIMARY KEY, k bigint NOT NULL);
+    private static final String PAIRS_VIEW = """
         CREATE MATERIALIZED VIEW pairs AS
             SELECT a.k % 2, count(*) FROM a JOIN a AS b ON a.k = b.k AND a.id + b.id <> -1 GROUP BY 1""";
+    private static final String PAIRS = "CREATE TABLE a (id bigint PRIMARY KEY, k bigint NOT NULL); " + PAIRS_VIEW;
 
     /** One shard exceeds it with the rows of {@link #insertRows}, and each of two shards does not. */
     private static final WorkerConfiguration LIMITED = TestCluster.WORKER.withDataflow(new DataflowOptions(
@@ -99,6 +101,47 @@ class FinalityTest {
             assertThat(summarizeHistory(cluster, startTimestamp)).containsSequence(published);
             assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(1_000);
             cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REFRESH MATERIALIZED VIEW pairs", "DROP MATERIALIZED VIEW pairs; " + PAIRS_VIEW})
+    void finishesDrainWhileAViewOverTheLimitIsRebuilt(String rebuildSql) {
+        try (TestCluster cluster = new TestCluster(9, 4, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            drainTwoWorkers(cluster);
+            for (int batchIndex = 0; cluster.getClient().getPublished().errors().isEmpty(); batchIndex++) {
+                assertThat(batchIndex).isLessThan(200);
+                submitRows(cluster, batchIndex);
+                cluster.simulation.runFor(Duration.ofMillis(100));
+            }
+            SimulatedNode slow = cluster.getWorkers().getLast();
+            slow.setComputeDelay(Duration.ofSeconds(1));
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            cluster.runForSeconds(1);
+            long pendingGeneration = cluster.getGenerations(slow).getLast();
+
+            cluster.changeCatalog(rebuildSql);
+            submitRows(cluster, 200);
+            cluster.runForSeconds(2);
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+            slow.setComputeDelay(Duration.ofMillis(1));
+            cluster.waitUntil(status -> status.groupCount() == 1);
+            cluster.runForSeconds(2);
+
+            assertThat(cluster.getGenerations(slow)).endsWith(pendingGeneration);
+            List<ViewError> errors = cluster.getClient().getPublished().errors();
+            assertThat(errors)
+                    .singleElement()
+                    .extracting(ViewError::getMessage)
+                    .asString()
+                    .contains("max_join_rows=8000");
+            cluster.getWorkers().forEach(worker -> cluster.restartWorker(worker, TestCluster.WORKER));
+            cluster.verifyResults();
+            assertThat(ViewError.listFailures(cluster.getClient().getPublished().errors()))
+                    .isEqualTo(ViewError.listFailures(errors));
+            cluster.changeCatalog(rebuildSql);
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
         }
     }
 

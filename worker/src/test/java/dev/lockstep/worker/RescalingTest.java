@@ -38,7 +38,8 @@ class RescalingTest {
 
     @Test
     void issuesTimestampsAfterSwitchToLayoutThatOvertookTheServingOne() {
-        try (TestCluster cluster = new TestCluster(4, 2, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+        try (TestCluster cluster =
+                new TestCluster(4, 2, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
             cluster.getClient().stopTraffic();
             SimulatedNode drained = cluster.getWorkers().getFirst();
             SimulatedNode remaining = cluster.getWorkers().getLast();

@@ -101,7 +101,9 @@ public final class FailureProposer {
     /** Returns the failure of an operator that has thrown an unexpected exception. */
     public FailureProposal describeCrash(StreamOperator operator, Throwable cause) {
         return new FailureProposal(
-                createFailure(new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false)), true, knownId);
+                createFailure(new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false)),
+                true,
+                knownId);
     }
 
     /** An operator can be dropped before its failure is proposed, if a plan change abandons its backfill. */

@@ -296,7 +296,9 @@ public final class PlanManager {
     private void registerView(int sinkId, int viewId) {
         if (active.getOperator(sinkId) instanceof SinkOperator sink) {
             sink.registerView(
-                    reader, viewId, active.getOperator(active.getInputIds(sinkId).getFirst()));
+                    reader,
+                    viewId,
+                    active.getOperator(active.getInputIds(sinkId).getFirst()));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.graph;
 
-import java.util.Collection;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import dev.lockstep.core.ErrorCode;
@@ -12,6 +11,7 @@ import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

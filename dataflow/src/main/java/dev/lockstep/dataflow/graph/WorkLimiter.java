@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.plan.physical.Operator;
 import com.google.common.collect.Iterables;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
@@ -8,6 +7,7 @@ import dev.lockstep.dataflow.runtime.OperatorUsage;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

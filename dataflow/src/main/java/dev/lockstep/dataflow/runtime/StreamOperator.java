@@ -1,14 +1,14 @@
 package dev.lockstep.dataflow.runtime;
 
-import dev.lockstep.state.memory.CorruptStateException;
-import com.google.common.base.Throwables;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.state.memory.CorruptStateException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.RowPage;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one subscriber the snapshot at its cursor, view by view and page by page, at the pace of its sink. The rows of

@@ -1,13 +1,13 @@
 package dev.lockstep.gateway.feed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
-import dev.lockstep.query.feed.FeedFormat;
-import com.google.common.reflect.Reflection;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.Simulation;

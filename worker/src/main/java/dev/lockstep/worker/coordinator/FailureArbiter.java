@@ -8,10 +8,11 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,11 +25,14 @@ import org.slf4j.LoggerFactory;
  * <p>A silent replica is not awaited. Should it have published the timestamp, those rows were right, and the gateways end the
  * feeds that could otherwise mix the two outcomes.
  *
- * <p>A pending layout computes timestamps that the serving one publishes. A view that stops two attempts at a rescaling therefore
- * fails at a new timestamp, and the next attempt starts from a checkpoint after that.
+ * <p>A pending layout computes timestamps that the serving one publishes. A limit that only it meets costs a rescaling
+ * at most two attempts. The first failure is rejected, because a newer checkpoint may skip the only timestamp that exceeds the limit. In
+ * the second attempt the view fails at a new timestamp, and the third starts from a checkpoint after that. From then on the pending
+ * layout continues without such views, and they are suspended when it takes over.
  */
 public final class FailureArbiter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FailureArbiter.class);
+    private static final int MAX_RESTART_COUNT = 2;
 
     record Request(long generation, FailureProposal proposal) {
         long getTimestamp() {
@@ -44,8 +48,8 @@ public final class FailureArbiter {
     private final WorkerHealth health;
     private final Map<Proposal, CompletableFuture<Verdict>> verdicts = new LinkedHashMap<>();
 
-    /** By view id, the first pending generation after the serving one that could not compute the view. */
-    private final Map<Integer, Long> failedGenerations = new HashMap<>();
+    /** The pending generations after the serving one that could not compute a view. */
+    private final NavigableSet<Long> failedGenerations = new TreeSet<>();
 
     FailureArbiter(WorkerHealth health) {
         this.health = health;
@@ -63,10 +67,10 @@ public final class FailureArbiter {
     Topology decideProposals(Topology topology) {
         recordPendingFailures(topology);
         for (Proposal proposal : List.copyOf(verdicts.keySet())) {
-            boolean hasNews = topology.viewFailures().stream()
+            boolean hasNewerFailure = topology.listViewFailures(proposal.request.generation).stream()
                     .anyMatch(failure -> failure.cause().id() > proposal.request.proposal.knownId());
-            if (hasNews || isRejected(topology, proposal)) {
-                requireNonNull(verdicts.remove(proposal)).complete(new Verdict(!hasNews, topology));
+            if (hasNewerFailure || isRejected(topology, proposal)) {
+                requireNonNull(verdicts.remove(proposal)).complete(new Verdict(!hasNewerFailure, topology));
             }
         }
         for (Proposal proposal : verdicts.keySet()) {
@@ -74,7 +78,7 @@ public final class FailureArbiter {
             if (isPendingFailure(topology, proposal.request)) {
                 if (isDraining(topology)
                         || listPeers(topology, proposal).allMatch(peer -> hasProposed(peer, proposal.request))) {
-                    return deferFailure(topology, failure);
+                    return commitPendingFailure(topology, proposal.request.generation, failure);
                 }
             } else if (failure.cause().isOutdated()
                     || listPeers(topology, proposal).noneMatch(peer -> isAwaited(topology, peer, proposal.request))) {
@@ -83,24 +87,18 @@ public final class FailureArbiter {
                         failure.viewIds(),
                         failure.cause().timestamp(),
                         failure.cause().message());
-                return topology.withViewFailure(failure.withId(topology.version() + 1));
+                return topology.withViewFailure(proposal.request.generation, failure);
             }
         }
         return topology;
     }
 
     private void recordPendingFailures(Topology topology) {
-        failedGenerations
-                .values()
-                .removeIf(generation ->
-                        generation <= requireNonNull(topology.serving()).generation());
+        failedGenerations.removeIf(
+                generation -> generation <= requireNonNull(topology.serving()).generation());
         for (Proposal proposal : verdicts.keySet()) {
-            Request request = proposal.request;
-            if (isPendingFailure(topology, request)) {
-                request.proposal
-                        .failure()
-                        .viewIds()
-                        .forEach(viewId -> failedGenerations.putIfAbsent(viewId, request.generation));
+            if (isPendingFailure(topology, proposal.request)) {
+                failedGenerations.add(proposal.request.generation);
             }
         }
     }
@@ -119,21 +117,20 @@ public final class FailureArbiter {
         return requireNonNull(topology.serving()).getWorkers().stream().anyMatch(topology.drainingWorkers()::contains);
     }
 
-    private static Topology deferFailure(Topology topology, ViewFailure failure) {
+    private Topology commitPendingFailure(Topology topology, long generation, ViewFailure failure) {
         LOGGER.warn(
                 "Suspending viewIds={}, which the pending layout cannot compute: {}",
                 failure.viewIds(),
                 failure.cause().message());
-        return topology.withLayouts(requireNonNull(topology.serving()), null, topology.retiring())
-                .withViewFailure(failure.toDeferred().withId(topology.version() + 1));
+        Layout serving = requireNonNull(topology.serving());
+        return failedGenerations.size() > MAX_RESTART_COUNT
+                ? topology.withViewFailure(generation, failure)
+                : topology.withLayouts(serving, null, topology.retiring())
+                        .withViewFailure(serving.generation(), failure.toDeferred());
     }
 
-    /** A view's first failure is rejected, because a newer checkpoint may skip the only timestamp that exceeds the limit. */
     private boolean isPendingFailureRejected(Topology topology, Proposal proposal) {
-        Request request = proposal.request;
-        return request.proposal.failure().viewIds().stream()
-                        .allMatch(viewId -> requireNonNull(failedGenerations.get(viewId)) == request.generation)
-                || (!isDraining(topology) && hasPeerFinished(topology, proposal));
+        return failedGenerations.size() == 1 || (!isDraining(topology) && hasPeerFinished(topology, proposal));
     }
 
     /** A worker with other semantics could never join if its proposal needed the agreement of its peer. */

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * <p>A pending layout restores the last checkpoint by hash range and replays the log beside the serving layout. Once it
  * has caught up, the two are swapped. No checkpoint is committed
  * meanwhile, so every replica of the new layout starts from the same one. Both layouts obey the same
- * control records, and the pending one must reproduce the sealed output checksum.
+ * control records, and the pending one must reproduce the sealed output checksum. A stale replica of the serving layout
+ * waits for the end of the attempt, in which its worker takes part.
  */
 final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
@@ -55,9 +56,7 @@ final class Rescaler {
         if (pending == null) {
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
-        // A stale replica has priority over a rescaling, which would keep it waiting for a checkpoint.
-        if (health.hasStaleReplica(serving, topology.checkpoint())
-                || pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
+        if (pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
                 || contradictsSeal(topology, pending)
                 || getObservedMillis(pending) > PENDING_TIMEOUT_MILLIS) {
             LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
@@ -69,12 +68,12 @@ final class Rescaler {
 
     /** Returns whether a rescaling is due, and only a newer checkpoint can let it start. */
     boolean isWaitingForCheckpoint(Topology topology, Layout serving) {
-        return topology.retiring() == null && chooseGroupCount(topology, serving) > 0 && !canStart(topology, serving);
+        return topology.retiring() == null && chooseGroupCount(topology, serving) > 0 && !canStart(topology);
     }
 
     private @Nullable Layout planLayout(Topology topology, Layout serving) {
         int groupCount = chooseGroupCount(topology, serving);
-        return groupCount > 0 && canStart(topology, serving)
+        return groupCount > 0 && canStart(topology)
                 ? ReplicaPlacement.createLayout(
                         topology.version() + 1, health.getEligibleWorkers(topology), groupCount, replicaCount)
                 : null;
@@ -97,10 +96,9 @@ final class Rescaler {
                 : 0;
     }
 
-    private boolean canStart(Topology topology, Layout serving) {
+    private boolean canStart(Topology topology) {
         return topology.checkpoint().timestamp() != abortedCheckpointTimestamp
-                && topology.viewFailures().stream().noneMatch(ViewFailure::isDeferred)
-                && !health.hasStaleReplica(serving, topology.checkpoint());
+                && topology.viewFailures().stream().noneMatch(ViewFailure::isDeferred);
     }
 
     private boolean hasFailed(Topology topology, Layout pending, Address worker) {

@@ -73,15 +73,23 @@ public final class ReplicaSupervisor implements ShardSupervisor {
         if (newTopology.version() > topology.version()) {
             topology = newTopology;
             sealedTimestamp = topology.getSeal().timestamp();
-            if (!committedFailures.equals(topology.viewFailures())) {
-                committedFailures = topology.viewFailures();
+            List<ViewFailure> failures = topology.listViewFailures(generation);
+            if (!committedFailures.equals(failures)) {
+                committedFailures = failures;
                 listener.resumeShards();
             }
         }
     }
 
-    /** Notes the views that {@code change} drops, which the shards may be far from. */
+    /**
+     * Notes the views that {@code change} drops, which the shards may be far from. A new view may take over their operators, as
+     * when it replaces one of them, so it cancels the notes.
+     */
     public void addCatalogChange(StoredCatalog change) {
+        if (CatalogCodec.hasChangedViews(change.bytes())) {
+            dropTimestamps.clear();
+            return;
+        }
         CatalogCodec.listDroppedRelationIds(change.bytes())
                 .forEach(viewId -> dropTimestamps.put(viewId, change.timestamp()));
     }

@@ -1,8 +1,8 @@
 package dev.lockstep.worker.shard;
 
-import com.google.common.base.Throwables;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.Shard;

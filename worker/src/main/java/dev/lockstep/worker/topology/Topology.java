@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
  *     new one and has not caught up yet
  * @param seal null until a gateway has reported its frontier
- * @param viewFailures the committed failures that were not logged before {@code checkpoint}
+ * @param viewFailures the committed failures that were not logged before {@code checkpoint}; see {@link #listViewFailures}
  * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
  */
 public record Topology(
@@ -59,6 +59,19 @@ public record Topology(
             List.of(),
             false);
 
+    /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
+    private static final int FAILURE_VERSION_BITS = 30;
+
+    /**
+     * Returns the failures that apply in {@code generation}: its own and those of earlier ones. A pending layout's own failures
+     * have higher ids than any of the serving layout's, so they stay unlogged until the switch, and both layouts build the same graphs.
+     */
+    public List<ViewFailure> listViewFailures(long generation) {
+        return viewFailures.stream()
+                .filter(failure -> getGeneration(failure) <= generation)
+                .toList();
+    }
+
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
     public List<Layout> getLayouts() {
         return Stream.of(serving, pending, retiring).filter(Objects::nonNull).toList();
@@ -80,16 +93,27 @@ public record Topology(
         return copyWith(draft -> draft.version = newVersion);
     }
 
+    /** Replaces the layouts. An abandoned pending layout's own failures are removed with it. */
     public Topology withLayouts(Layout newServing, @Nullable Layout newPending, @Nullable Layout newRetiring) {
         return copyWith(draft -> {
+            if (pending != null && newPending == null && newServing.generation() != pending.generation()) {
+                long abandonedGeneration = pending.generation();
+                draft.viewFailures.removeIf(failure -> getGeneration(failure) == abandonedGeneration);
+            }
             draft.serving = newServing;
             draft.pending = newPending;
             draft.retiring = newRetiring;
         });
     }
 
-    public Topology withViewFailure(ViewFailure added) {
-        return copyWith(draft -> draft.viewFailures.add(added));
+    /** Adds a failure that a worker has proposed in {@code generation}, with the id for the next version. */
+    public Topology withViewFailure(long generation, ViewFailure proposed) {
+        long id = (generation << FAILURE_VERSION_BITS) + (version + 1 - generation);
+        return copyWith(draft -> draft.viewFailures.add(proposed.withId(id)));
+    }
+
+    private static long getGeneration(ViewFailure failure) {
+        return failure.cause().id() >> FAILURE_VERSION_BITS;
     }
 
     public Topology withDegraded(boolean degraded) {
