@@ -29,6 +29,11 @@ public record SemanticsVersion(int revision, String platform) {
 
     /** Returns whether {@code operator} may compute another result under {@code other}. */
     public boolean affectsOperator(SemanticsVersion other, Operator operator) {
+        if (hasRevision(3) != other.hasRevision(3)
+                && operator instanceof Operator.Window window
+                && window.calls().stream().anyMatch(call -> call.frame().hasCalendarOffset())) {
+            return true;
+        }
         boolean isOtherPlatform = !platform.isEmpty() && !other.platform.isEmpty() && !platform.equals(other.platform);
         boolean hasOtherFunctions = hasRevision(2) != other.hasRevision(2);
         return listExpressions(operator).stream()

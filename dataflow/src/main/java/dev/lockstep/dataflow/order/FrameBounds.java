@@ -7,8 +7,22 @@ import dev.lockstep.plan.logical.WindowFrame;
  *
  * @param startColumn the stored column of a {@link WindowFrame.SortValue} start
  * @param endColumn the stored column of a {@link WindowFrame.SortValue} end
+ * @param hasCalendarOffset whether those columns can decrease, so that their running maximum applies
  */
-record FrameBounds(WindowFrame frame, int startColumn, int endColumn) {
+record FrameBounds(WindowFrame frame, int startColumn, int endColumn, boolean hasCalendarOffset) {
+    /** Returns an exclusive upper bound of the rows whose frame moves if {@code changedRow} is inserted or deleted. */
+    int findMovedFramesEnd(SortedPartition rows, long[] changedRow) {
+        return hasCalendarOffset
+                ? Math.max(findFirstLaterBound(rows, changedRow, startColumn), findFirstLaterBound(rows, changedRow, endColumn))
+                : 0;
+    }
+
+    private int findFirstLaterBound(SortedPartition rows, long[] changedRow, int column) {
+        return column < 0
+                ? 0
+                : rows.findFirstIndex(row -> rows.getOrdering().compareAsFirstKey(getBound(rows, row, column), changedRow[column]) > 0);
+    }
+
     boolean startsAtFirstRow() {
         return frame.start() instanceof WindowFrame.Unbounded;
     }
@@ -50,7 +64,11 @@ record FrameBounds(WindowFrame frame, int startColumn, int endColumn) {
         return index;
     }
 
-    private static int compare(SortedPartition rows, int index, int row, int boundColumn) {
-        return rows.getOrdering().compareFirstKey(rows.getRow(index), rows.getRow(row)[boundColumn]);
+    private int compare(SortedPartition rows, int index, int row, int boundColumn) {
+        return rows.getOrdering().compareFirstKey(rows.getRow(index), getBound(rows, row, boundColumn));
+    }
+
+    private long getBound(SortedPartition rows, int row, int column) {
+        return hasCalendarOffset ? rows.findRunningMaximum(column, row) : rows.getRow(row)[column];
     }
 }

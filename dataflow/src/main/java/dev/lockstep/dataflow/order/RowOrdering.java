@@ -122,8 +122,12 @@ final class RowOrdering implements Comparator<long[]> {
 
     /** Compares a row's first sort key with {@code word}. */
     int compareFirstKey(long[] row, long word) {
-        long key = row[keys[0].column];
-        return key == word ? 0 : compareWords(keys[0], key, word);
+        return compareAsFirstKey(row[keys[0].column], word);
+    }
+
+    /** Compares two words in the order of the first sort key. */
+    int compareAsFirstKey(long left, long right) {
+        return left == right ? 0 : compareWords(keys[0], left, right);
     }
 
     private int compareKeys(long[] left, int leftOffset, long[] right, int keyCount) {

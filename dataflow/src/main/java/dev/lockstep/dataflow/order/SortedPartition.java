@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.order;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.lockstep.core.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +17,9 @@ final class SortedPartition {
     private final List<long[]> rows;
     /** By function, the aggregate of a prefix of the rows, so that appending does not read the whole partition. */
     private final Map<WindowColumn, Prefix> prefixes = new HashMap<>();
+
+    /** By column, for each of the leading rows, the index of the row with its {@link #findRunningMaximum}. */
+    private final Map<Integer, IntArrayList> maximumIndexes = new HashMap<>();
 
     /** The aggregate of the first {@code length} rows; {@code value} is not a handle. */
     record Prefix(int length, long value, long count) {}
@@ -59,6 +63,17 @@ final class SortedPartition {
             }
         }
         return low;
+    }
+
+    /** Returns the last word of {@code column}, in the order of the first sort key, among the rows through {@code row}. */
+    long findRunningMaximum(int column, int row) {
+        IntArrayList indexes = maximumIndexes.computeIfAbsent(column, _ -> new IntArrayList());
+        for (int index = indexes.size(); index <= row; index++) {
+            int previous = index == 0 ? 0 : indexes.getInt(index - 1);
+            boolean movesBack = ordering.compareAsFirstKey(rows.get(index)[column], rows.get(previous)[column]) < 0;
+            indexes.add(movesBack ? previous : index);
+        }
+        return rows.get(indexes.getInt(row))[column];
     }
 
     /** Returns the index after the last copy of {@code row}, or where it would be inserted. */
@@ -108,5 +123,6 @@ final class SortedPartition {
         }
         rows.addAll(tail.subList(copiedCount, tail.size()));
         prefixes.values().removeIf(prefix -> prefix.length() > first);
+        maximumIndexes.values().forEach(maxima -> maxima.size(Math.min(maxima.size(), first)));
     }
 }

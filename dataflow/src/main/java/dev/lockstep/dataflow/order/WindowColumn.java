@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.order;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -26,7 +27,7 @@ final class WindowColumn {
         this.pool = pool;
         arguments = call.arguments().stream().mapToInt(columns::indexOf).toArray();
         WindowFrame frame = call.frame();
-        bounds = new FrameBounds(frame, findBoundColumn(frame.start(), columns), findBoundColumn(frame.end(), columns));
+        bounds = new FrameBounds(frame, findBoundColumn(frame.start(), columns), findBoundColumn(frame.end(), columns), frame.hasCalendarOffset());
         distance = arguments.length > 1
                         && call.arguments().get(1) instanceof Expression.Literal(Long value, DataType _)
                         && call.function() != WindowFunction.STRING_AGG
@@ -55,8 +56,8 @@ final class WindowColumn {
         };
     }
 
-    /** Returns an exclusive upper bound of the rows whose result depends on a change from {@code startIndex} up to {@code index}. */
-    int findAffectedEnd(SortedPartition rows, int startIndex, int index) {
+    /** Returns an exclusive upper bound of the rows whose result depends on a change of {@code changedRow} from {@code startIndex} up to {@code index}. */
+    int findAffectedEnd(SortedPartition rows, long[] changedRow, int startIndex, int index) {
         return switch (call.function()) {
             case ROW_NUMBER, RANK, DENSE_RANK -> rows.getSize();
             case LEAD -> index;
@@ -64,7 +65,7 @@ final class WindowColumn {
             default ->
                 keepsFirstValue(startIndex)
                         ? index
-                        : Math.max(index, rows.findFirstIndex(row -> bounds.findStart(rows, row) > index));
+                        : Ints.max(index, rows.findFirstIndex(row -> bounds.findStart(rows, row) > index), bounds.findMovedFramesEnd(rows, changedRow));
         };
     }
 

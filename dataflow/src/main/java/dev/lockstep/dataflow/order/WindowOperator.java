@@ -129,7 +129,7 @@ public final class WindowOperator extends DeferringPartitionOperator<SortedParti
             int to = endIndex;
             for (WindowColumn function : functions) {
                 from = Math.min(from, function.findFirstAffected(rows, index));
-                to = Math.max(to, function.findAffectedEnd(rows, index, endIndex));
+                to = Math.max(to, function.findAffectedEnd(rows, change.row(), index, endIndex));
             }
             if (!ranges.isEmpty() && from <= ranges.getLast().to()) {
                 Range last = ranges.removeLast();

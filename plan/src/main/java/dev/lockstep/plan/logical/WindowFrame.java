@@ -1,5 +1,10 @@
 package dev.lockstep.plan.logical;
 
+import java.util.stream.Stream;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.core.Interval;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import java.util.function.UnaryOperator;
 
@@ -31,8 +36,24 @@ public record WindowFrame(Unit unit, Bound start, Bound end) {
      * A RANGE bound with an offset. {@code value} is the current row's sort key plus or minus the offset, and has the
      * representation of the window's only sort key. A start is the first row that does not sort before it, and an end
      * the last row that does not sort after it. For a NULL sort key it is NULL, which selects the current row's peers.
+     * As in PostgreSQL, a bound never moves back: if an earlier row has a later value, that one applies.
      */
-    public record SortValue(Expression value) implements Bound {}
+    public record SortValue(Expression value) implements Bound {
+        /** Returns whether a later sort key can have an earlier value, as after adding months, or days in a time zone. */
+        public boolean hasCalendarOffset() {
+            TypeKind kind = value.type().kind();
+            return (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
+                    && Expressions.containsNode(
+                            value,
+                            node -> node instanceof Expression.Literal(Interval offset, DataType _)
+                                    && (offset.months() != 0 || (offset.days() != 0 && kind == TypeKind.TIMESTAMPTZ)));
+        }
+    }
+
+    /** Returns whether a bound {@linkplain SortValue#hasCalendarOffset has a calendar offset}. */
+    public boolean hasCalendarOffset() {
+        return Stream.of(start, end).anyMatch(bound -> bound instanceof SortValue value && value.hasCalendarOffset());
+    }
 
     /** Returns this frame with each {@link SortValue} replaced by the result of {@code mapper}. */
     public WindowFrame mapExpressions(UnaryOperator<Expression> mapper) {
