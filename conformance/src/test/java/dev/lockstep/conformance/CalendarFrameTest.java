@@ -44,10 +44,13 @@ class CalendarFrameTest {
                 for (int count = 1 + random.nextInt(4); count > 0; count--) {
                     int id = random.nextInt(ROW_COUNT);
                     Instant time = Instant.parse(starts.get(random.nextInt(starts.size())))
-                            .plus(Duration.ofHours(spanHours).multipliedBy(random.nextInt(24)).dividedBy(24));
+                            .plus(Duration.ofHours(spanHours)
+                                    .multipliedBy(random.nextInt(24))
+                                    .dividedBy(24));
                     script.append("DELETE FROM t WHERE id = %d;".formatted(id));
                     if (random.nextInt(5) > 0) {
-                        script.append("INSERT INTO t VALUES (%d, %s, %d);".formatted(id, id == 0 ? "NULL" : "'" + time + "'", random.nextInt(1000)));
+                        script.append("INSERT INTO t VALUES (%d, %s, %d);"
+                                .formatted(id, id == 0 ? "NULL" : "'" + time + "'", random.nextInt(1000)));
                     }
                 }
                 comparison.execute(script.toString());

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shapes of plans. The query module compares their results. */
 class ViewPlanningTest {
@@ -48,6 +50,29 @@ class ViewPlanningTest {
         assertThat(((Operator.Join) join.operator()).rightAccess()).isEqualTo(Operator.RightAccess.TABLE);
         assertThat(plan.getInput(join, 0).valueTypes()).containsExactly(DataType.INTEGER);
         assertThat(plan.getInput(join, 0).measureTypes()).hasSize(1);
+    }
+
+    /** A failure at a work limit suspends every view of the operator. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT store_id, %s FROM sales GROUP BY 1",
+                "SELECT region, %s FROM sales JOIN stores USING (store_id) GROUP BY 1"
+            })
+    void sharesNoStateWithAViewOfUnboundedCost(String query) {
+        String plainView = query.formatted("count(*)");
+        String costlyView = query.formatted("count(*) FILTER (WHERE channel ~ 'a.*b')");
+
+        assertThat(listStateFingerprints(planViews(plainView, costlyView)))
+                .containsAll(listStateFingerprints(planViews(plainView)));
+    }
+
+    @Test
+    void formsNoFamilyOfViewsOfUnboundedCost() {
+        String query = "SELECT store_id, count(*) FROM sales WHERE currency = '%s' AND channel ~ 'a.*b' GROUP BY 1";
+
+        assertThat(findOperators(planViews(query.formatted("EUR"), query.formatted("USD")), Operator.Sink.class))
+                .hasSize(2);
     }
 
     @Test

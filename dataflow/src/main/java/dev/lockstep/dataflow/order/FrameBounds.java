@@ -13,14 +13,17 @@ record FrameBounds(WindowFrame frame, int startColumn, int endColumn, boolean ha
     /** Returns an exclusive upper bound of the rows whose frame moves if {@code changedRow} is inserted or deleted. */
     int findMovedFramesEnd(SortedPartition rows, long[] changedRow) {
         return hasCalendarOffset
-                ? Math.max(findFirstLaterBound(rows, changedRow, startColumn), findFirstLaterBound(rows, changedRow, endColumn))
+                ? Math.max(
+                        findFirstLaterBound(rows, changedRow, startColumn),
+                        findFirstLaterBound(rows, changedRow, endColumn))
                 : 0;
     }
 
     private int findFirstLaterBound(SortedPartition rows, long[] changedRow, int column) {
         return column < 0
                 ? 0
-                : rows.findFirstIndex(row -> rows.getOrdering().compareAsFirstKey(getBound(rows, row, column), changedRow[column]) > 0);
+                : rows.findFirstIndex(row ->
+                        rows.getOrdering().compareAsFirstKey(getBound(rows, row, column), changedRow[column]) > 0);
     }
 
     boolean startsAtFirstRow() {

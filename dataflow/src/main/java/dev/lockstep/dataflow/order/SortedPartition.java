@@ -1,7 +1,7 @@
 package dev.lockstep.dataflow.order;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.lockstep.core.WorkBudget;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

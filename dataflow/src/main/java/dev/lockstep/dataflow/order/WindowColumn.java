@@ -27,7 +27,11 @@ final class WindowColumn {
         this.pool = pool;
         arguments = call.arguments().stream().mapToInt(columns::indexOf).toArray();
         WindowFrame frame = call.frame();
-        bounds = new FrameBounds(frame, findBoundColumn(frame.start(), columns), findBoundColumn(frame.end(), columns), frame.hasCalendarOffset());
+        bounds = new FrameBounds(
+                frame,
+                findBoundColumn(frame.start(), columns),
+                findBoundColumn(frame.end(), columns),
+                frame.hasCalendarOffset());
         distance = arguments.length > 1
                         && call.arguments().get(1) instanceof Expression.Literal(Long value, DataType _)
                         && call.function() != WindowFunction.STRING_AGG
@@ -65,7 +69,10 @@ final class WindowColumn {
             default ->
                 keepsFirstValue(startIndex)
                         ? index
-                        : Ints.max(index, rows.findFirstIndex(row -> bounds.findStart(rows, row) > index), bounds.findMovedFramesEnd(rows, changedRow));
+                        : Ints.max(
+                                index,
+                                rows.findFirstIndex(row -> bounds.findStart(rows, row) > index),
+                                bounds.findMovedFramesEnd(rows, changedRow));
         };
     }
 

@@ -5,7 +5,6 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -41,8 +40,23 @@ record ChainRequest(
         boolean factorsProducts) {
     /** The value columns and the measures that a stream must carry. */
     record Needs(Set<Expression> keys, Set<MeasureDefinition> measures) {
+        /** Half of the limit {@code max_stored_columns}. */
+        private static final int MAX_MERGED_COLUMN_COUNT = 1_000;
+
         Needs() {
             this(new LinkedHashSet<>(), new LinkedHashSet<>());
+        }
+
+        /** Returns whether an operator that serves both needs is well within the width that it can store. */
+        boolean canMerge(Needs other) {
+            return Sets.union(keys, other.keys).size()
+                            + Sets.union(measures, other.measures).size()
+                    <= MAX_MERGED_COLUMN_COUNT;
+        }
+
+        void addAll(Needs other) {
+            keys.addAll(other.keys);
+            measures.addAll(other.measures);
         }
     }
 
@@ -105,6 +119,12 @@ record ChainRequest(
                                 || listFactorizations(measure.term())
                                         .map(Factorization::base)
                                         .anyMatch(terms::contains));
+    }
+
+    /** Returns whether an error in {@code value} is an error of this aggregation, unless it rejects the row. */
+    boolean raisesErrorOf(Expression value) {
+        return !getChain().mayBeError(value)
+                || ErrorChecks.reachesAny(getChain(), value, Scalars.concatenate(outputs, openPredicates));
     }
 
     /** Returns every expression over the chain's columns. */
@@ -192,7 +212,7 @@ record ChainRequest(
                 ImmutableSet.<Expression>builder().addAll(getRowCount().conditions());
         for (Expression argument : listOperands(call)) {
             if (!getChain().isNonNull(argument)
-                    || (call.function() == AggregateFunction.COUNT && Expressions.isFallible(argument))) {
+                    || (call.function() == AggregateFunction.COUNT && getChain().mayBeError(argument))) {
                 conditions.add(Scalars.createIsNotNull(argument));
             }
         }

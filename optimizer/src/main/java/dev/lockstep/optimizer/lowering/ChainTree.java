@@ -1,6 +1,5 @@
 package dev.lockstep.optimizer.lowering;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
@@ -26,7 +25,7 @@ import java.util.stream.Collectors;
  * stores one row per distinct key, not per input row, and an update passes as one row instead of two.
  */
 final class ChainTree {
-    /** Bounds the width of an aggregate's rows, and the number of views that a further measure rebuilds. */
+    /** Bounds the number of views that a further measure rebuilds. */
     private static final int MAX_AGGREGATE_REQUEST_COUNT = 32;
 
     private final SourceOpener opener;
@@ -131,8 +130,11 @@ final class ChainTree {
                 lowerAggregations(exchanged, requests.subList(memberCount, requests.size()), new ArrayList<>());
         Branch members = exchanged.withRequests(requests.subList(0, memberCount));
         ChainRequest.Needs needs = members.collectNeeds(joinKeys, sumsEarly);
+        // An error in a group key replaces the group's sums, also for a member that does not use that key.
         if (rules.contains(Rule.ROLL_UP)
-                && members.requests().stream().allMatch(request -> request.sumsOnlyMeasures(needs))) {
+                && members.requests().stream()
+                        .allMatch(request -> request.sumsOnlyMeasures(needs)
+                                && needs.keys().stream().allMatch(request::raisesErrorOf))) {
             members = aggregates.stream()
                     .filter(aggregate -> aggregate.canSupply(needs))
                     .findFirst()
@@ -156,9 +158,26 @@ final class ChainTree {
                         Collectors.toList()));
         return Scalars.mapAll(
                 byKeysAndFilter.values().stream()
-                        .flatMap(requests -> Lists.partition(requests, MAX_AGGREGATE_REQUEST_COUNT).stream())
+                        .flatMap(requests -> splitAggregations(requests).stream())
                         .toList(),
                 requests -> lowerAggregate(fork(parent, requests), partialSums));
+    }
+
+    /** Splits requests with the same group keys into the runs that share one aggregate. */
+    private static List<List<ChainRequest>> splitAggregations(List<ChainRequest> requests) {
+        List<List<ChainRequest>> runs = new ArrayList<>();
+        ChainRequest.Needs merged = new ChainRequest.Needs();
+        for (ChainRequest request : requests) {
+            ChainRequest.Needs needs =
+                    new ChainRequest.Needs(Set.copyOf(request.outputs()), Set.copyOf(request.listMeasures()));
+            if (runs.isEmpty() || runs.getLast().size() == MAX_AGGREGATE_REQUEST_COUNT || !merged.canMerge(needs)) {
+                runs.add(new ArrayList<>());
+                merged = new ChainRequest.Needs();
+            }
+            runs.getLast().add(request);
+            merged.addAll(needs);
+        }
+        return runs;
     }
 
     private AggregateLowering lowerAggregate(Branch unfiltered, List<RowStream> partialSums) {

@@ -22,7 +22,7 @@ import java.util.Set;
 final class JoinCluster {
     private final JoinStep step;
     private final Set<Expression> filter;
-    private final Set<Expression> keys;
+    private final ChainRequest.Needs needs;
     private final List<ChainRequest> members = new ArrayList<>();
 
     /** Aggregations that end before the join, and reuse its exchange. */
@@ -31,9 +31,7 @@ final class JoinCluster {
     private JoinCluster(Branch branch, ChainRequest request, boolean sumsEarly) {
         step = request.getChain().steps().get(branch.level());
         filter = Set.copyOf(request.findUnappliedPredicates(branch.stream()));
-        keys = branch.withRequests(List.of(request))
-                .collectNeeds(step.getLeftKeys(), sumsEarly)
-                .keys();
+        needs = branch.withRequests(List.of(request)).collectNeeds(step.getLeftKeys(), sumsEarly);
         members.add(request);
     }
 
@@ -81,24 +79,24 @@ final class JoinCluster {
     }
 
     private boolean canAbsorb(JoinCluster other) {
-        if (!step.equals(other.step)) {
+        if (!step.equals(other.step) || !needs.canMerge(other.needs)) {
             return false;
         }
         boolean hasSameFilter = filter.equals(other.filter);
-        return ((hasSameFilter || filter.isEmpty()) && canCompute(Sets.difference(other.keys, other.filter)))
+        return ((hasSameFilter || filter.isEmpty()) && canCompute(Sets.difference(other.needs.keys(), other.filter)))
                 || (hasSameFilter && getWideKeys().containsAll(other.getWideKeys()));
     }
 
     private void absorb(JoinCluster other) {
-        keys.addAll(other.keys);
+        needs.addAll(other.needs);
         members.addAll(other.members);
     }
 
     private boolean canCompute(Collection<Expression> expressions) {
-        return expressions.stream().allMatch(expression -> Scalars.isComputable(expression, keys::contains));
+        return expressions.stream().allMatch(expression -> Scalars.isComputable(expression, needs.keys()::contains));
     }
 
     private Set<Expression> getWideKeys() {
-        return keys.stream().filter(Cardinality::isHigh).collect(toImmutableSet());
+        return needs.keys().stream().filter(Cardinality::isHigh).collect(toImmutableSet());
     }
 }

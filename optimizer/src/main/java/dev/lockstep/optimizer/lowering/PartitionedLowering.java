@@ -6,6 +6,7 @@ import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.Cardinality;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
@@ -25,8 +26,9 @@ final class PartitionedLowering {
 
     private PartitionedLowering() {}
 
-    /** {@code input} has exactly the columns of the relation's input. */
-    static RowStream lower(RelationNode.Partitioned partitioned, RowStream input) {
+    /** {@code unchecked} has exactly the columns of the relation's input. */
+    static RowStream lower(RelationNode.Partitioned partitioned, RowStream unchecked) {
+        RowStream input = checkPartitionKeys(partitioned, unchecked);
         List<Expression> columns = partitioned.input().getColumns();
         if (partitioned.operator() instanceof Operator.OrderedAggregate aggregate
                 && needsBuckets(aggregate, partitioned.input(), input)) {
@@ -38,6 +40,16 @@ final class PartitionedLowering {
         RowStream colocated = candidates.colocate(Scalars.mapAll(partitioned.partitionColumns(), columns::get));
         return RowStream.of(
                 input.builder(), colocated.apply(partitioned.operator()).node());
+    }
+
+    /** A row with an error in a partition key may belong to any partition. A family raises that error in its sink. */
+    private static RowStream checkPartitionKeys(RelationNode.Partitioned partitioned, RowStream input) {
+        if (partitioned.operator() instanceof Operator.TopK topK && topK.keepErrors()) {
+            return input;
+        }
+        return input.filter(ErrorChecks.checkColumns(partitioned.input(), partitioned.partitionColumns())
+                        .predicates())
+                .flushFilters();
     }
 
     /** A top-k with few partitions would keep its whole input on few shards, so it gets only the best rows of each shard. */

@@ -7,6 +7,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.prejoin.DimensionPrejoin;
+import dev.lockstep.optimizer.relation.ExpressionCosts;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
@@ -87,7 +88,10 @@ public final class PlanLowering {
     private boolean isShared(RelationNode.Chained target) {
         boolean needsState = target instanceof RelationNode.Aggregation
                 || !target.chain().steps().isEmpty();
-        return rules.contains(Rule.SHARE_CHAINS) && needsState && ChainTree.isShareable(target.chain());
+        return rules.contains(Rule.SHARE_CHAINS)
+                && needsState
+                && ExpressionCosts.isBounded(target)
+                && ChainTree.isShareable(target.chain());
     }
 
     private RowStream openAllColumns(Relation relation) {
@@ -175,8 +179,9 @@ public final class PlanLowering {
                         ScalarFunction.EQUAL,
                         columns.get(family.routeColumns().get(index)),
                         route.values().get(index)));
-        return openAllColumns(family.relation())
-                .filter(Scalars.concatenate(equalities, family.checks()))
+        RowStream rows = openAllColumns(family.relation()).filter(Scalars.concatenate(equalities, family.checks()));
+        // A pending check would merge with the reader's filters, which may drop the failing row.
+        return (family.hasTopK() ? rows.flushFilters() : rows)
                 .select(family.example().getColumns());
     }
 }

@@ -1,10 +1,12 @@
 package dev.lockstep.optimizer.relation;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +33,21 @@ public record ConstantEquality(ColumnReference column, Literal value) {
                 .filter(Objects::nonNull)
                 .map(ConstantEquality::column)
                 .toList();
+    }
+
+    /**
+     * Returns this equality with the one literal that stands for its word in the column, or null if the column's encoding has no
+     * such word. The written constant may have a wider type than its column.
+     */
+    public @Nullable ConstantEquality canonicalize() {
+        DataType type = column.type();
+        if (!type.isFixedPoint()) {
+            return new ConstantEquality(column, new Literal(value.value(), type));
+        }
+        BigDecimal number = new BigDecimal(String.valueOf(value.value()));
+        Literal canonical = new Literal(number, type.isInteger() ? DataType.BIGINT : type);
+        boolean isExact = new BigDecimal(String.valueOf(canonical.value())).compareTo(number) == 0;
+        return isExact ? new ConstantEquality(column, canonical) : null;
     }
 
     private static @Nullable ConstantEquality matchOperands(Expression first, Expression second) {

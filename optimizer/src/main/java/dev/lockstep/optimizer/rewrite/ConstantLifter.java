@@ -4,6 +4,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.ErrorChecks;
+import dev.lockstep.optimizer.relation.ExpressionCosts;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -36,7 +37,7 @@ final class ConstantLifter {
         }
     }
 
-    /** Decides about each equality, in the order of discovery. */
+    /** Decides about each equality, which is canonical, in the order of discovery. */
     interface Policy {
         /** Returns the predicates that replace the lifted equality, or null to leave it where it is. */
         @Nullable
@@ -55,29 +56,44 @@ final class ConstantLifter {
 
     Lifted lift(Relation relation) {
         return switch (relation.getNode()) {
-            case RelationNode.Selection selection
-            when isLiftable(selection.chain()) -> liftSelection(relation, selection);
+            case RelationNode.Selection selection when isLiftable(selection) -> liftSelection(relation, selection);
             case RelationNode.Aggregation aggregation
-            when isLiftable(aggregation.chain()) && !aggregation.keys().isEmpty() ->
-                liftAggregation(relation, aggregation);
-            case RelationNode.Partitioned(Relation input, List<Integer> _, Operator.TopK topK, boolean _) ->
-                liftTopK(relation, input, topK);
+            when isLiftable(aggregation) && !aggregation.keys().isEmpty() -> liftAggregation(relation, aggregation);
+            case RelationNode.Partitioned(Relation input, List<Integer> _, Operator.TopK topK, boolean _)
+            when topK.offset() == 0 -> liftTopK(relation, input, topK);
             default -> Lifted.unchanged(relation);
         };
     }
 
     /** Without its equality, a join that multiplies rows could be arbitrarily larger than all the views together. */
-    private static boolean isLiftable(JoinChain chain) {
-        return chain.steps().stream().allMatch(step -> step.preservesUniqueness() && step.isPlainEquijoin());
+    private static boolean isLiftable(RelationNode.Chained node) {
+        return ExpressionCosts.isBounded(node)
+                && node.chain().steps().stream().allMatch(step -> step.preservesUniqueness() && step.isPlainEquijoin());
     }
 
+    /**
+     * Returns whether lifting {@code relation} reaches a top-k. A failing row passes that without taking a rank, so the other rows
+     * are wrong unless its check is raised.
+     */
+    static boolean mayLiftTopK(Relation relation) {
+        return switch (relation.getNode()) {
+            case RelationNode.Chained chained ->
+                chained.chain().isTrivial() && mayLiftTopK(chained.chain().root());
+            case RelationNode.Partitioned partitioned -> partitioned.operator() instanceof Operator.TopK;
+            default -> false;
+        };
+    }
+
+    /** A chain with a join or a filter could drop a top-k's failing row, so it leaves that top-k as it is. */
     private LiftedChain liftChain(JoinChain chain) {
-        Lifted root = lift(chain.root());
+        Lifted root =
+                chain.isTrivial() || !mayLiftTopK(chain.root()) ? lift(chain.root()) : Lifted.unchanged(chain.root());
         List<Expression> routeKeys = new ArrayList<>(
                 Scalars.mapAll(root.routeColumns(), root.relation().getColumns()::get));
         List<Expression> predicates = new ArrayList<>(root.checks());
         for (Expression predicate : chain.predicates()) {
-            ConstantEquality equality = ConstantEquality.match(predicate);
+            ConstantEquality written = ConstantEquality.match(predicate);
+            ConstantEquality equality = written == null ? null : written.canonicalize();
             List<Expression> replacement = equality == null ? null : policy.lift(equality);
             if (equality != null && replacement != null) {
                 routeKeys.add(equality.column());
@@ -125,7 +141,7 @@ final class ConstantLifter {
         return IntStream.range(from, to).boxed().toList();
     }
 
-    /** Checks are partition keys too, so that no limit hides a row with an error. */
+    /** Checks are partition keys too, so that no limit hides a row with an error. An offset would. */
     private Lifted liftTopK(Relation original, Relation input, Operator.TopK topK) {
         Lifted lifted = lift(input);
         if (lifted.routeColumns().isEmpty()) {
@@ -139,8 +155,9 @@ final class ConstantLifter {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
-        List<Expression> sortKeyChecks =
-                Scalars.mapAll(topK.ordering(), key -> ErrorChecks.createCheck(key.expression()));
+        List<Expression> keyChecks = Scalars.concatenate(
+                Scalars.mapAll(topK.ordering(), key -> ErrorChecks.createCheck(key.expression())),
+                ErrorChecks.checkColumns(input, topK.partitionColumns()).predicates());
         Operator operator = new Operator.TopK(partitionColumns, topK.ordering(), topK.offset(), topK.limit(), true);
         return new Lifted(
                 relations.intern(new RelationNode.Partitioned(
@@ -149,7 +166,7 @@ final class ConstantLifter {
                         operator,
                         topK.partitionColumns().isEmpty())),
                 lifted.routeColumns(),
-                Scalars.concatenate(lifted.checks(), sortKeyChecks));
+                Scalars.concatenate(lifted.checks(), keyChecks));
     }
 
     private Lifted materializeChecks(Lifted lifted) {

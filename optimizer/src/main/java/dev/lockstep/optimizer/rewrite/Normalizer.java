@@ -198,10 +198,9 @@ public final class Normalizer {
                 ? planAdditiveAggregate(aggregate.input(), keyPredicates, keys, calls)
                 : partitionedPlanner.planOrderedAggregate(aggregate.input(), keyPredicates, keys, calls);
         List<Integer> groupedColumns = Scalars.concatenate(Scalars.listIndexes(keys.size()), callColumns);
-        // An error in a key leaves the number of groups unknown. Counts and sums carry it; otherwise a check raises it.
-        boolean carriesErrors = !calls.isEmpty() && calls.stream().allMatch(CompoundOperators::isAdditive);
+        // An error in a key leaves the number of groups unknown. Without a call to report it, a check does.
         List<Integer> checkedKeys = Scalars.listIndexes(keys.size()).stream()
-                .filter(key -> !carriesErrors && !columns.contains(key))
+                .filter(key -> calls.isEmpty() && !columns.contains(key))
                 .toList();
         return relations.select(
                 ErrorChecks.checkColumns(grouped, checkedKeys),

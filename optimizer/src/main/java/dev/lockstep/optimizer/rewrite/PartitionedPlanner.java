@@ -6,7 +6,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.optimizer.relation.ErrorChecks;
+import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
@@ -32,9 +32,6 @@ final class PartitionedPlanner {
     }
 
     private static final long UNLIMITED = LogicalPlan.TopK.UNLIMITED;
-
-    /** A limit on peers plans its input twice, which nested windows would compound. */
-    private static final int MAX_PEER_LIMIT_WINDOW_COUNT = 6;
 
     private final Relations relations;
     private final InputPlanner inputPlanner;
@@ -72,8 +69,7 @@ final class PartitionedPlanner {
                 partitionColumns, referTo(topK.ordering(), columns), topK.offset(), topK.limit(), false);
         Relation selected = relations.intern(new RelationNode.Partitioned(input, partitionColumns, operator));
         return relations.select(
-                ErrorChecks.checkColumns(selected, findUnusedKeys(topK.partitionKeys(), outputs, columns)),
-                Scalars.mapAll(outputs, output -> Scalars.referTo(output, columns)));
+                JoinChain.of(selected), Scalars.mapAll(outputs, output -> Scalars.referTo(output, columns)));
     }
 
     /** A bound on {@code row_number()} becomes a top-k, which replaces the window if the number itself is unused. */
@@ -115,7 +111,8 @@ final class PartitionedPlanner {
 
     /**
      * Returns the input rows whose {@code rank()} or {@code dense_rank()} is at most {@code lastRank}: the peers of the first
-     * that many rows, or distinct sort keys, of each partition.
+     * that many rows, or distinct sort keys, of each partition. This plans the input twice, with different columns, so
+     * it returns all rows of an input that breaks ties on its columns.
      */
     private static LogicalPlan limitPeerRanks(LogicalPlan.Window window, long lastRank) {
         List<Expression> keys =
@@ -123,10 +120,9 @@ final class PartitionedPlanner {
                         .stream()
                         .distinct()
                         .toList();
-        long windowCount = LogicalPlans.listNodes(window).stream()
-                .filter(LogicalPlan.Window.class::isInstance)
-                .count();
-        if (keys.isEmpty() || windowCount > MAX_PEER_LIMIT_WINDOW_COUNT) {
+        boolean breaksTies = LogicalPlans.listNodes(window.input()).stream()
+                .anyMatch(node -> node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window);
+        if (keys.isEmpty() || breaksTies) {
             return window.input();
         }
         boolean isDense = window.calls().getFirst().function() == WindowFunction.DENSE_RANK;
@@ -185,14 +181,7 @@ final class PartitionedPlanner {
         List<Expression> computedColumns = Scalars.concatenate(columns, Scalars.mapAll(callColumns, allColumns::get));
         UnaryOperator<Expression> translate = expression -> Scalars.referTo(expression, computedColumns);
         return relations.select(
-                ChainBuilder.createChain(
-                        computed,
-                        List.of(),
-                        Scalars.concatenate(
-                                Scalars.mapAll(outputPredicates, translate),
-                                ErrorChecks.checkColumns(
-                                                computed, findUnusedKeys(window.partitionKeys(), outputs, columns))
-                                        .predicates())),
+                ChainBuilder.createChain(computed, List.of(), Scalars.mapAll(outputPredicates, translate)),
                 Scalars.mapAll(outputs, translate));
     }
 
@@ -202,12 +191,6 @@ final class PartitionedPlanner {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
-    }
-
-    /** Returns the columns of the partition keys whose errors no output would raise. */
-    private static List<Integer> findUnusedKeys(
-            List<Expression> keys, List<Expression> outputs, List<Expression> columns) {
-        return findColumns(keys.stream().filter(key -> !outputs.contains(key)).toList(), columns);
     }
 
     private static List<Integer> findColumns(List<Expression> keys, List<Expression> columns) {

@@ -2,9 +2,7 @@ package dev.lockstep.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.ConstantEquality;
@@ -43,18 +41,22 @@ public record ViewFamily(
                 definition, List.of(), List.of(), List.of(new Operator.Route(viewId, List.of())), definition);
     }
 
+    /** Returns whether a row that fails a check can make the other rows of its member wrong. */
+    public boolean hasTopK() {
+        return !routeColumns.isEmpty() && ConstantLifter.mayLiftTopK(example);
+    }
+
     /** Groups the views whose definitions are equal apart from the constants of equalities. */
     public static List<ViewFamily> group(Map<Integer, Relation> definitions, Relations relations) {
-        Map<Relation, Map<List<Expression>, Integer>> viewsByTemplate = new LinkedHashMap<>();
+        Map<ConstantLifter.Lifted, Map<List<Expression>, Integer>> viewsByTemplate = new LinkedHashMap<>();
         List<ViewFamily> duplicates = new ArrayList<>();
         definitions.forEach((viewId, definition) -> {
             List<Expression> constants = new ArrayList<>();
-            Relation template = new ConstantLifter(relations, equality -> {
-                        constants.add(toColumnType(equality));
+            ConstantLifter.Lifted template = new ConstantLifter(relations, equality -> {
+                        constants.add(equality.value());
                         return List.of();
                     })
-                    .lift(definition)
-                    .relation();
+                    .lift(definition);
             if (viewsByTemplate
                             .computeIfAbsent(template, _ -> new LinkedHashMap<>())
                             .putIfAbsent(constants, viewId)
@@ -71,14 +73,6 @@ public record ViewFamily(
                                         views.values().iterator().next())),
                                 relations)),
                 duplicates);
-    }
-
-    /** Gives equal words equal literals: an integer or text constant may have a wider type than its column. */
-    private static Expression toColumnType(ConstantEquality equality) {
-        DataType type = equality.value().type();
-        return new Literal(
-                equality.value().value(),
-                type.isInteger() ? DataType.BIGINT : equality.column().type());
     }
 
     /** Lifts the equalities in which the views, given by their constants, differ. */

@@ -78,16 +78,20 @@ public final class LogicalPlans {
     /** Returns the expressions of {@code node} itself, without those of its inputs. */
     public static List<Expression> getExpressions(LogicalPlan node) {
         List<Expression> expressions = new ArrayList<>();
-        mapExpressions(node, expression -> {
+        rebuildNode(node, node.getInputs(), expression -> {
             expressions.add(expression);
             return expression;
         });
         return expressions;
     }
 
-    /** Returns {@code node} with each of its own expressions replaced by the result of {@code mapper}. */
+    /**
+     * Returns {@code node} with each of its own expressions replaced by the result of {@code mapper}, or {@code node} itself if none
+     * changes. A copy of a shared subplan would be planned separately, and could break ties differently.
+     */
     public static LogicalPlan mapExpressions(LogicalPlan node, UnaryOperator<Expression> mapper) {
-        return rebuildNode(node, node.getInputs(), mapper);
+        LogicalPlan rebuilt = rebuildNode(node, node.getInputs(), mapper);
+        return getExpressions(rebuilt).equals(getExpressions(node)) ? node : rebuilt;
     }
 
     private static LogicalPlan rebuildNode(

@@ -1,12 +1,12 @@
 package dev.lockstep.plan.logical;
 
-import java.util.stream.Stream;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.core.Interval;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.Interval;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The rows of a partition from {@code start} through {@code end}, relative to the current row. */
 public record WindowFrame(Unit unit, Bound start, Bound end) {
