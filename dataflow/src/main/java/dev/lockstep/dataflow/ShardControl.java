@@ -26,6 +26,7 @@ import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.state.RowTable;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -281,9 +282,15 @@ public final class ShardControl {
     private void checkSemantics() {
         if (!areSemanticsChecked && hasOtherSemantics()) {
             SemanticsVersion own = requireNonNull(supervisor).getSemantics();
+            // Before revision 3, a large timestamp could corrupt the output of these joins.
+            Set<StreamOperator> chainedJoins = new HashSet<>();
+            if (!semantics.hasRevision(3)) {
+                plans.getGraphs().forEach(graph -> chainedJoins.addAll(graph.listChainedJoins()));
+            }
             requireFailures(
-                    operator -> semantics.affectsOperator(
-                            own, operator.getContext().getNode().operator()),
+                    operator -> chainedJoins.contains(operator)
+                            || semantics.affectsOperator(
+                                    own, operator.getContext().getNode().operator()),
                     "it was computed with semantics_version=%s, and a worker has %s".formatted(semantics, own),
                     true);
         }

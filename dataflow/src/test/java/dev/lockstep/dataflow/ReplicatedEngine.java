@@ -62,6 +62,10 @@ final class ReplicatedEngine implements AutoCloseable {
         }
     }
 
+    void setNextControl(ControlRecord nextControl) {
+        control = nextControl;
+    }
+
     List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
         int shardCount = configuration.shardCount();
 

@@ -20,7 +20,9 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.ShardStatistics.OperatorStatistics;
+import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.ControlState;
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -185,6 +187,34 @@ final class ShardTest {
 
             assertThat(listFailedViews(step(engine, null))).containsExactly(JOIN_VIEW);
             assertThat(engine.readView(SUM_VIEW, timestamp, pool)).containsExactly(List.of(0L, 45L));
+        }
+    }
+
+    @Test
+    void rebuildsOnlyTheChainedJoinsOfAnEarlierRevision() {
+        PhysicalPlan plan = createPlan(builder -> {
+            PhysicalNode index = builder.add(new Operator.Index(List.of(0)), builder.addScan(OTHERS, List.of(0, 1)));
+            Operator.Join join = new Operator.Join(
+                    JoinKind.INNER,
+                    List.of(0),
+                    List.of(0),
+                    Expressions.TRUE,
+                    List.of(3, 1),
+                    Operator.RightAccess.UNIQUE);
+            PhysicalNode input = scanByKey(builder, FACTS);
+            for (int viewId : List.of(SUM_VIEW, JOIN_VIEW)) {
+                input = builder.add(new Operator.Exchange(List.of(0)), builder.add(join, input, index));
+                builder.add(createSink(viewId, List.of(number(0), number(1)), List.of(), false), input);
+            }
+        });
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, 1), random, new TestSupervisor())) {
+            engine.setNextControl(ControlRecord.NONE.withSemantics(new SemanticsVersion(2, "")));
+
+            assertThat(step(engine, plan).getFirst().errors())
+                    .singleElement()
+                    .matches(error ->
+                            error.viewId() == JOIN_VIEW && error.failure().isOutdated());
         }
     }
 

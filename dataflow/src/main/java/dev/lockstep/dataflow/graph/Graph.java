@@ -2,11 +2,14 @@ package dev.lockstep.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.join.IndexOperator;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.CombineOperator;
@@ -201,6 +204,20 @@ public final class Graph {
                 operator.assumeInsertOnlyInput();
             }
         });
+    }
+
+    /** Returns the joins whose left input depends on another join with the same index. */
+    public Set<StreamOperator> listChainedJoins() {
+        Set<StreamOperator> chained = new LinkedHashSet<>();
+        for (IndexOperator index : Iterables.filter(getOperators().values(), IndexOperator.class)) {
+            List<StreamOperator> joins = Lists.transform(index.getConsumers(), StreamOperator.Edge::operator);
+            List<StreamOperator> successors = joins.stream()
+                    .flatMap(join -> join.getConsumers().stream())
+                    .map(StreamOperator.Edge::operator)
+                    .toList();
+            Iterables.addAll(chained, Iterables.filter(ViewErrors.listDependents(successors), joins::contains));
+        }
+        return chained;
     }
 
     public PhysicalPlan getPlan() {

@@ -39,10 +39,11 @@ public final class IndexOperator extends StreamOperator {
     @Override
     protected void flush() {
         if (!delta.isEmpty()) {
-            delta.drain(chunk -> {
-                rows.addRows(chunk);
-                getConsumers().reversed().forEach(edge -> edge.operator().push(edge.inputIndex(), chunk));
-            });
+            rows.applyDelta(
+                    delta,
+                    chunk -> getConsumers()
+                            .reversed()
+                            .forEach(edge -> edge.operator().push(edge.inputIndex(), chunk)));
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.memory.Memory;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -52,6 +53,46 @@ public final class UniqueTable {
             applyChanges(dropOverwrittenRows(changes));
         }
         scratch.release(mark);
+    }
+
+    /**
+     * Drains {@code delta} into the table, and passes each chunk to {@code listener} once it is applied. The table then equals the sum of the
+     * chunks so far, because a key's new row is held back until its old row has been retracted.
+     */
+    public void applyDelta(RowAccumulator delta, Consumer<Batch> listener) {
+        Consumer<Batch> applier = chunk -> {
+            addRows(chunk);
+            listener.accept(chunk);
+        };
+        PackedRows heldRows = new PackedRows(valueCount, scratch);
+        delta.drain(chunk -> {
+            long mark = scratch.getMark();
+            applier.accept(holdBackOverwrites(chunk, heldRows));
+            scratch.release(mark);
+        });
+        heldRows.drain(applier);
+    }
+
+    /** Moves the new rows of stored keys to {@code heldRows}, unless they directly follow their retraction, and returns the rest. */
+    private Batch holdBackOverwrites(Batch chunk, PackedRows heldRows) {
+        Batch keys = Batches.projectColumns(chunk, keyColumns);
+        if (Updates.areUpdates(keys, keyColumns.length)) {
+            return chunk;
+        }
+        int[] storedRows = scratch.allocateIndexes();
+        table.findAll(keys.getColumns(), chunk.getRowCount(), storedRows);
+        int[] selection = scratch.allocateIndexes();
+        int count = 0;
+        for (int row = 0; row < chunk.getRowCount(); row++) {
+            if (chunk.getWeight(row) > 0
+                    && storedRows[row] != RowTable.ABSENT
+                    && (row == 0 || storedRows[row - 1] != storedRows[row])) {
+                heldRows.appendRow(chunk, row);
+            } else {
+                selection[count++] = row;
+            }
+        }
+        return scratch.selectRows(chunk, selection, count);
     }
 
     /** Writes only the columns that change. In a consolidated delta, an update's old row is the stored one. */
