@@ -97,6 +97,9 @@ public final class ChangeDraft {
     /** Puts a Java value of the class that {@link Values} gives the column's type. */
     public ChangeDraft putValue(Role role, int column, @Nullable Object value) {
         Column definition = table.columns().get(column);
+        if (value instanceof String text) {
+            Utf8Text.checkEncodable(checkers[column]::describeColumn, text);
+        }
         long word;
         try {
             word = Values.toWord(value, definition.type(), builder.getPool());

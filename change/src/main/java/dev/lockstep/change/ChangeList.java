@@ -7,6 +7,7 @@ import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ public final class ChangeList {
     static final int MAX_WORD_COUNT = 1 << 22;
 
     private static final int MAX_RETAINED_GROUP_COUNT = 64;
+
+    /** A rule holds its constants, which may be large. */
+    private static final int MAX_RETAINED_SHAPE_BYTES = 4 << 10;
 
     private final List<Group> groups = new ArrayList<>();
     private final Map<ChangeShape, Group> groupByShape = new HashMap<>();
@@ -60,11 +64,37 @@ public final class ChangeList {
         return group;
     }
 
-    public void append(ChangeShape shape, long[] words) {
+    /**
+     * Returns the size of the shapes and of each occurrence of a pooled value. It bounds the part of the encoding that
+     * does not follow from the word count.
+     */
+    long computeContentBytes(ValuePool pool) {
+        long sizeBytes = 0;
+        for (Group group : groups) {
+            int rowCount = group.words().getRowCount();
+            sizeBytes += rowCount == 0 ? 0 : group.shape().getSizeBytes();
+            for (long[] column : group.words().getColumns()) {
+                sizeBytes += computeValueBytes(column, rowCount, pool);
+            }
+        }
+        return sizeBytes;
+    }
+
+    static long computeValueBytes(long[] words, int count, ValuePool pool) {
+        long sizeBytes = 0;
+        for (int index = 0; index < count; index++) {
+            sizeBytes += Words.isHandle(words[index]) ? pool.getByteCount(words[index]) : 0;
+        }
+        return sizeBytes;
+    }
+
+    /** Appends a change, and returns whether it is the first of its shape. */
+    public boolean append(ChangeShape shape, long[] words) {
         Group group = openGroup(shape);
         group.words().appendRow(words, 1);
         ensureCapacity(changeCount + 1);
         groupIndexes[changeCount++] = group.index();
+        return group.words().getRowCount() == 1;
     }
 
     /** Returns, for each change, its row in its group. */
@@ -140,7 +170,8 @@ public final class ChangeList {
 
     /** Removes all changes. Groups from before the call must not be used afterward. */
     public void clear() {
-        if (groups.size() > MAX_RETAINED_GROUP_COUNT) {
+        if (groups.size() > MAX_RETAINED_GROUP_COUNT
+                || groups.stream().anyMatch(group -> group.shape().getSizeBytes() > MAX_RETAINED_SHAPE_BYTES)) {
             groups.clear();
             groupByShape.clear();
         }

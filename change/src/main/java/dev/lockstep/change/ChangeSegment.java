@@ -76,7 +76,10 @@ public final class ChangeSegment {
         } catch (LockstepException _) {
             return null;
         }
-        return encode(sizes.toLongArray(), changes, codec, pool);
+        // A value that each segment has once, in a dictionary, may be repeated for each change of their concatenation.
+        return changes.computeContentBytes(pool) > ChangeSegmentBuilder.TARGET_CONTENT_BYTES
+                ? null
+                : encode(sizes.toLongArray(), changes, codec, pool);
     }
 
     static ChangeSegment encode(long[] transactionSizes, ChangeList changes, ColumnCodec codec, ValuePool pool) {

@@ -16,9 +16,18 @@ import java.util.stream.IntStream;
  * Building invalidates the handles of {@link #getPool} that the builder does not hold.
  */
 public final class ChangeSegmentBuilder {
+    /** The limit on an encoded segment. Segments are cut at 1 or 2 MiB, so this is in effect the limit on one change. */
+    public static final int MAX_SEGMENT_BYTES = 30 << 20;
+
+    /** The pool holds a repeated value once, but the encoding may hold it once for each change. */
+    static final int TARGET_CONTENT_BYTES = 2 << 20;
+
     private static final int TARGET_CHANGE_COUNT = 8192;
     private static final int TARGET_WORD_COUNT = 1 << 17;
     private static final int TARGET_POOL_BYTES = 1 << 20;
+
+    /** A shape holds its rule in two encodings, and possibly decoded. */
+    private static final int SHAPE_EXPANSION_FACTOR = 4;
 
     private final ValuePool pool = new ValuePool();
     private final ColumnCodec codec = new ColumnCodec();
@@ -27,6 +36,12 @@ public final class ChangeSegmentBuilder {
     private ChangeList spareChanges = new ChangeList();
     private int committedChangeCount;
     private long wordCount;
+
+    /** See {@link ChangeList#computeContentBytes}. */
+    private long contentBytes;
+
+    private long committedContentBytes;
+    private long shapeBytes;
 
     /** Returns the pool that the words of added changes belong to. */
     public ValuePool getPool() {
@@ -55,17 +70,27 @@ public final class ChangeSegmentBuilder {
     public boolean isFull() {
         return Math.max(getChangeCount(), getTransactionCount()) >= TARGET_CHANGE_COUNT
                 || wordCount >= TARGET_WORD_COUNT
+                || contentBytes >= TARGET_CONTENT_BYTES
                 || (pool.getSizeBytes() >= TARGET_POOL_BYTES && getChangeCount() > 0);
+    }
+
+    /** Returns about the encoded size of the open transaction's shapes and long values that are not built yet. */
+    public long getOpenContentBytes() {
+        return contentBytes - committedContentBytes;
     }
 
     /** Returns about the heap that the changes so far take. */
     public long estimateSizeBytes() {
-        return 2L * wordCount * Long.BYTES + pool.getSizeBytes();
+        return 2L * wordCount * Long.BYTES + pool.getSizeBytes() + SHAPE_EXPANSION_FACTOR * shapeBytes;
     }
 
     /** Adds a change, copying the first {@link ChangeShape#getWordCount} words. */
     public void addChange(ChangeShape shape, long... words) {
-        changes.append(shape, words);
+        if (changes.append(shape, words)) {
+            contentBytes += shape.getSizeBytes();
+            shapeBytes += shape.getSizeBytes();
+        }
+        contentBytes += ChangeList.computeValueBytes(words, shape.getWordCount(), pool);
         wordCount += shape.getWordCount();
     }
 
@@ -73,12 +98,16 @@ public final class ChangeSegmentBuilder {
     public void commitTransaction() {
         transactionSizes.add(getOpenChangeCount());
         committedChangeCount = changes.getChangeCount();
+        committedContentBytes = contentBytes;
     }
 
     /** Discards the changes of the open transaction that are not built yet. */
     public void rollBackTransaction() {
         changes.truncate(committedChangeCount);
+        contentBytes = committedContentBytes;
         if (committedChangeCount == 0) {
+            changes.clear();
+            shapeBytes = 0;
             wordCount = 0;
         }
     }
@@ -120,5 +149,10 @@ public final class ChangeSegmentBuilder {
         pool.sweep();
         words.forEach((long word) -> pool.release(word));
         wordCount = words.size();
+        contentBytes = changes.computeContentBytes(pool);
+        committedContentBytes = 0;
+        shapeBytes = changes.getGroups().stream()
+                .mapToLong(group -> group.words().isEmpty() ? 0 : group.shape().getSizeBytes())
+                .sum();
     }
 }

@@ -153,6 +153,10 @@ public final class ChangeShape {
         return listWordColumns(kind, table, setColumns, addColumns);
     }
 
+    int getSizeBytes() {
+        return bytes.length;
+    }
+
     long getContentHash() {
         return contentHash;
     }

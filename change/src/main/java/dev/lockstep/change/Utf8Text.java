@@ -1,17 +1,36 @@
 package dev.lockstep.change;
 
 import com.google.common.base.Utf8;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import java.util.function.Supplier;
 
-/** Validates text words. */
-final class Utf8Text {
+/** Validates text. */
+public final class Utf8Text {
     private static final long NON_ASCII_BITS = 0xFF80_8080_8080_8080L;
     private static final long HIGH_BITS = 0x0080_8080_8080_8080L;
     private static final long LOW_BITS = 0x007F_7F7F_7F7F_7F7FL;
 
     private Utf8Text() {}
+
+    /** Throws if text has an unpaired surrogate, which encoding it would replace by a question mark. */
+    public static void checkEncodable(String description, String text) {
+        checkEncodable(() -> description, text);
+    }
+
+    static void checkEncodable(Supplier<String> description, String text) {
+        try {
+            Utf8.encodedLength(text);
+        } catch (IllegalArgumentException cause) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION,
+                    "%s is not valid Unicode: %s".formatted(description.get(), cause.getMessage()),
+                    cause);
+        }
+    }
 
     /** Returns the number of code points, or -1 if the word is not canonical, well-formed text without zero bytes. */
     static int countCharacters(long word, ValuePool pool) {

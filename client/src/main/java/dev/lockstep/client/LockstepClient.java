@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.change.Utf8Text;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteReader;
@@ -72,6 +73,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Runs statements that are separated by semicolons. They are never repeated: see {@code OUTCOME_UNKNOWN}. */
     public QueryResult execute(String sql) {
+        Utf8Text.checkEncodable("sql", sql);
         return awaitResult(requests.sendWrite(id -> new Message.Execute(id, sql), requestTimeout)
                 .thenApply(this::toQueryResult));
     }
@@ -89,6 +91,7 @@ public final class LockstepClient implements AutoCloseable {
     /** Runs all queries at one timestamp. Calls are pipelined, and repeated on another gateway after a failure.
      * Canceling the future, like a timeout, stops the queries on the gateway. */
     public CompletableFuture<QueryResult> queryAsync(List<String> queries, QueryOptions options) {
+        queries.forEach(query -> Utf8Text.checkEncodable("a query", query));
         CompletableFuture<RequestChannel.Reply> reply = requests.sendRead(
                 id -> new Message.Query(
                         id, queries, options.asOfTimestamp(), options.maxStalenessMillis(), getHighestTimestamp()),
@@ -105,6 +108,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Returns the sequence number of a producer's last applied transaction, or 0. */
     public long getLastSequence(String producerId) {
+        Utf8Text.checkEncodable("producerId", producerId);
         RequestChannel.Reply reply =
                 awaitResult(requests.sendRead(id -> new Message.GetProducer(id, producerId), requestTimeout));
         return ((Message.ProducerState) reply.message()).lastSequence();
@@ -135,6 +139,7 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     private Producer startProducer(String producerId, long firstSequence, boolean isReplaying) {
+        Utf8Text.checkEncodable("producerId", producerId);
         return new Producer(
                 new ProducerChannel(
                         connector, producerId, firstSequence, isReplaying, connector.getHistory()::recordTimestamp),
@@ -142,6 +147,7 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     private Message.TableDescription describeTable(String tableName) {
+        Utf8Text.checkEncodable("tableName", tableName);
         return (Message.TableDescription)
                 awaitResult(requests.sendRead(id -> new Message.DescribeTable(id, tableName), requestTimeout))
                         .message();

@@ -134,6 +134,12 @@ public final class Producer implements AutoCloseable {
 
     /** Streams the open transaction once it outgrows a segment. */
     void handleChangeAdded() {
+        if (builder.getOpenContentBytes() > ChangeSegmentBuilder.MAX_SEGMENT_BYTES) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "one change exceeds the limit of %d encoded bytes",
+                    ChangeSegmentBuilder.MAX_SEGMENT_BYTES);
+        }
         if (builder.isFull() && builder.getTransactionCount() > 0) {
             sendCommitted();
         } else if (builder.isFull()) {

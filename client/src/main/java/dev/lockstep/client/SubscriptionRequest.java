@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.change.Utf8Text;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ public record SubscriptionRequest(
     public SubscriptionRequest {
         viewNames = List.copyOf(viewNames);
         filters = Map.copyOf(filters);
+        viewNames.forEach(name -> Utf8Text.checkEncodable("a view name", name));
+        filters.values().forEach(filter -> Utf8Text.checkEncodable("a filter", filter));
         if (!viewNames.containsAll(filters.keySet())) {
             throw new IllegalArgumentException(
                     "filters=%s names a view outside viewNames=%s".formatted(filters, viewNames));
