@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Spreads concurrent reads over several gateways. Each read takes the first channel with the fewest outstanding reads,
- * so a client that sends one request at a time opens only one connection.
+ * so a client that sends one read at a time opens only one connection for them.
  */
 final class RequestChannels {
     private static final int MAX_CHANNEL_COUNT = 16;
@@ -20,11 +20,15 @@ final class RequestChannels {
     private final List<RequestChannel> channels;
     private final AtomicIntegerArray outstandingCounts;
 
+    /** A connection cannot fail over while a write is outstanding, so reads use it only if there is no other gateway. */
+    private final RequestChannel writeChannel;
+
     RequestChannels(Connector connector, int gatewayCount) {
         channels = Stream.generate(() -> new RequestChannel(connector))
                 .limit(Math.min(gatewayCount, MAX_CHANNEL_COUNT))
                 .toList();
         outstandingCounts = new AtomicIntegerArray(channels.size());
+        writeChannel = gatewayCount == 1 ? channels.getFirst() : new RequestChannel(connector);
     }
 
     CompletableFuture<Reply> sendRead(LongFunction<Message> messageFactory, Duration timeout) {
@@ -38,7 +42,7 @@ final class RequestChannels {
     }
 
     CompletableFuture<Reply> sendWrite(LongFunction<Message> messageFactory, Duration timeout) {
-        return channels.getFirst().sendWrite(messageFactory, timeout);
+        return writeChannel.sendWrite(messageFactory, timeout);
     }
 
     private int findLeastLoadedIndex() {

@@ -1,6 +1,8 @@
 package dev.lockstep.gateway;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -143,11 +145,16 @@ public final class Gateway implements Backend {
         return timeline.getStallMillis();
     }
 
+    /** Returns how long the gateway has been without new timestamps or without the sequencers, whichever is longer. */
+    public long getOutageMillis() {
+        return Math.max(getStallMillis(), catalogs.getAgeMillis());
+    }
+
     /** Returns whether users can log in and current timestamps are being published. */
     public boolean isServing() {
         return getCachedCatalog().getVersion() > 0
                 && snapshots.isCaughtUp()
-                && getStallMillis() < MAX_HEALTHY_STALL_MILLIS;
+                && getOutageMillis() < MAX_HEALTHY_STALL_MILLIS;
     }
 
     @Override
@@ -203,7 +210,25 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> snapshots.acquireSnapshot(options));
+        return EventLoopCalls.callOnEventLoop(environment, () -> {
+            long ageMillis = catalogs.getAgeMillis();
+            if (ageMillis <= CatalogCache.MAX_AGE_MILLIS) {
+                return snapshots.acquireSnapshot(options);
+            }
+            // The reader's grants may have been revoked meanwhile.
+            if (options.maxStalenessMillis() != null && options.asOfTimestamp() == null) {
+                throw LockstepException.format(
+                        ErrorCode.STALENESS_EXCEEDED,
+                        "the gateway has not reached the sequencers for %d ms, so its grants may be outdated",
+                        ageMillis);
+            }
+            return catalogs.acquireStrictSnapshot().thenCompose(_ -> snapshots.acquireSnapshot(options));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRecentCatalog() {
+        return catalogs.awaitRecentCatalog();
     }
 
     @Override

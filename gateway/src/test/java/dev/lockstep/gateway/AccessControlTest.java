@@ -15,6 +15,7 @@ import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.transport.tls.ClusterCertificates;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -179,12 +180,19 @@ class AccessControlTest {
     @Test
     void refusesExpiredAndAlteredTokens() {
         Catalog catalog = cluster.gateways.getFirst().getCachedCatalog();
-        Principal principal = new Principal(user, Principal.Scope.READ, List.of(), 2000);
-        String[] token = Tokens.createToken(principal, catalog).split("\\.");
-        String[] wider = Tokens.createToken(new Principal(user, Principal.Scope.ALL, List.of(), 2000), catalog)
-                .split("\\.");
+        CatalogUser owner = catalog.findUser(user);
+        String[] token =
+                Tokens.createToken(owner, Principal.Scope.READ, List.of(), 2000).split("\\.");
+        String[] wider =
+                Tokens.createToken(owner, Principal.Scope.ALL, List.of(), 2000).split("\\.");
 
-        assertThat(Tokens.verifyToken(token[0] + "." + token[1], catalog, 1999)).isEqualTo(principal);
+        assertThat(Tokens.verifyToken(token[0] + "." + token[1], catalog, 1999))
+                .extracting(
+                        Principal::userName,
+                        Principal::scope,
+                        Principal::viewNames,
+                        caller -> caller.token().expiryMillis())
+                .containsExactly(user, Principal.Scope.READ, List.of(), 2000L);
         assertFailsWith(
                 ErrorCode.AUTHENTICATION_FAILED, () -> Tokens.verifyToken(token[0] + "." + token[1], catalog, 2000));
         assertFailsWith(

@@ -7,6 +7,7 @@ import dev.lockstep.client.Commit;
 import dev.lockstep.client.Producer;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.gateway.ingest.IngestMemory;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,10 @@ class IngestMemoryTest {
                     .set(2, "x".repeat(2 << 20))
                     .commit();
 
-            assertThat(http.post(path, lines).getError()).isEqualTo("200 overloaded");
+            TestHttpClient.Reply reply = http.post(path, lines);
+            assertThat(reply.getError()).isEqualTo("200 outcome_unknown");
+            assertThat(reply.body()).contains("this attempt is not applied (overloaded)");
+            assertThat(http.post("/v1/transactions", lines[1]).getError()).isEqualTo("503 overloaded");
             assertThatThrownBy(() -> cluster.administrator.execute(
                             "INSERT INTO %s VALUES (5, 1, repeat('x', 2000000))".formatted(table)))
                     .hasMessageContaining("retry later");
@@ -53,5 +57,47 @@ class IngestMemoryTest {
                 .isEqualTo(4);
         TestCluster.waitUntil(() -> memory.getUsedBytes() == 0);
         producer.close();
+    }
+
+    @Test
+    void keepsOneUsersParsersFromExcludingOtherUsers() {
+        IngestMemory.UserShare share = memory.getUserShare(table);
+        try (MemoryAccount.Reservation parsers = share.openReservation();
+                MemoryAccount.Reservation total = memory.openReservation()) {
+            assertThat(share.tryResize(parsers, memory.getLimitBytes())).isNotNull();
+            total.setSizeBytes(memory.getLimitBytes() / 4 * 3);
+            assertThat(share.acquireGrowthPermit()).isTrue();
+
+            assertThat(http.post("/v1/transactions", createLine(1, 100_000)).status())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void servesAnUploadWhileAnotherOneIsIdleUnderPressure() throws IOException {
+        try (MemoryAccount.Reservation otherUploads = memory.openReservation();
+                HttpSocket idle = new HttpSocket(http)) {
+            otherUploads.setSizeBytes(memory.getLimitBytes() / 2 + 1);
+            idle.sendHead("/v1/transactions", 1 << 20);
+            idle.sendText("{'changes':[" + " ".repeat(100_000));
+            TestCluster.waitUntil(() -> memory.getUsedBytes() > otherUploads.getSizeBytes() + 500_000);
+
+            assertThat(http.post("/v1/transactions", createLine(1, 100_000)).status())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void releasesTheBuffersOfAnUploadThatIsIdleBetweenLines() throws IOException {
+        try (HttpSocket upload = new HttpSocket(http)) {
+            upload.sendHead("/v1/transactions", 4 << 20);
+            upload.sendText(createLine(1, 2 << 20) + "\n");
+            upload.readUntil("timestamp");
+
+            TestCluster.waitUntil(() -> memory.getUsedBytes() == 0);
+
+            upload.sendText(createLine(2, 10) + "\n");
+            upload.readUntil("timestamp");
+        }
     }
 }

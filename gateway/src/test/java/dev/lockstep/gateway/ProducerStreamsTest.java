@@ -38,6 +38,9 @@ class ProducerStreamsTest {
     private static final String RECREATE = DROP + "; CREATE TABLE %1$s (note text); GRANT ALL ON %1$s TO %1$s";
     private static final String REDEFINE = DROP + "; CREATE TABLE %1$s (id int); GRANT ALL ON %1$s TO %1$s";
 
+    /** Long enough for a segment to hold its bytes as they are. */
+    private static final String LONG_NOTE = "transfer";
+
     private final TestCluster cluster = TestCluster.getShared();
     private final LockstepClient administrator = cluster.administrator;
 
@@ -84,12 +87,10 @@ class ProducerStreamsTest {
     }
 
     private void waitUntilApplied(long sequence) {
-        TestCluster.waitUntil(() -> cluster.gateways
-                        .getFirst()
-                        .getIngest()
-                        .getLastSequence(ProducerIds.qualify(name, name))
-                        .join()
-                == sequence);
+        Gateway gateway = cluster.gateways.getFirst();
+        String producerId = ProducerIds.qualify(gateway.getCachedCatalog().findUser(name), name);
+        TestCluster.waitUntil(
+                () -> gateway.getIngest().getLastSequence(producerId).join() == sequence);
     }
 
     private LockstepClient connectDirectly() {
@@ -137,6 +138,74 @@ class ProducerStreamsTest {
 
         assertThat(getOutcome(insertNote(loser, table, "fee"))).isEqualTo("sequence_conflict");
         assertThat(readNotes(table)).containsExactly("fee");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, sequence_conflict", "true, outcome_unknown"})
+    void doesNotAcknowledgeAnEqualTransactionOfAnEarlierCompetitor(boolean isResent, String expectedOutcome)
+            throws IOException {
+        Producer superseded = client.createProducer(name);
+        insertNote(superseded, otherTable, "first").join();
+        try (LockstepClient competitor = connectDirectly()) {
+            for (int count = 0; count < 2; count++) {
+                try (Producer successor = competitor.createProducer(name)) {
+                    insertNote(successor, table, LONG_NOTE);
+                }
+            }
+        }
+
+        assertThat(getOutcome(insertNoteAfterLoss(superseded, isResent))).isEqualTo(expectedOutcome);
+        assertThat(readNotes(table)).containsExactly(LONG_NOTE, LONG_NOTE);
+    }
+
+    @Test
+    void doesNotReportARevocableRefusalAsFinalWhileAnEarlierCopyMayExist() throws IOException {
+        Producer producer = client.createProducer(name);
+        insertNote(producer, otherTable, "first").join();
+        administrator.execute(REVOKE.formatted(name));
+
+        assertThat(getOutcome(insertNoteAfterLoss(producer, true))).isEqualTo("outcome_unknown");
+    }
+
+    /** Commits a note, whose first copy never arrives if isLost. */
+    private CompletableFuture<Commit> insertNoteAfterLoss(Producer producer, boolean isLost) throws IOException {
+        if (!isLost) {
+            return insertNote(producer, table, LONG_NOTE);
+        }
+        CompletableFuture<Void> loss = proxy.discardRequestsFrom(LONG_NOTE);
+        CompletableFuture<Commit> commit = insertNote(producer, table, LONG_NOTE);
+        loss.join();
+        proxy.dropConnections();
+        return commit;
+    }
+
+    @Test
+    void givesARecreatedUserItsOwnProducers() {
+        String path = "/v1/transactions?producer=batch-1&sequence=1";
+        TestHttpClient http = cluster.createHttpClient(0).withUser(name, "secret");
+        TestHttpClient superuser = cluster.createHttpClient(0);
+        http.post(path, createLine(table, "fee", 1));
+        administrator.execute(
+                "DROP USER %1$s; CREATE USER %1$s PASSWORD 'secret'; GRANT ALL ON %1$s TO %1$s".formatted(name));
+
+        assertThat(http.get("/v1/producers").getJson().get("count").asInt()).isZero();
+        assertThat(http.post(path, createLine(table, "fee", 1)).status()).isEqualTo(200);
+        assertThat(readNotes(table)).containsExactly("fee", "fee");
+
+        administrator.execute("DROP USER " + name);
+        assertThat(superuser
+                        .get("/v1/producers?user=" + name)
+                        .getJson()
+                        .get("count")
+                        .asInt())
+                .isEqualTo(2);
+        superuser.post("/v1/retired-producers?prefix=batch-&user=" + name);
+        assertThat(superuser
+                        .get("/v1/producers?user=" + name)
+                        .getJson()
+                        .get("count")
+                        .asInt())
+                .isZero();
     }
 
     @ParameterizedTest

@@ -1,6 +1,9 @@
 package dev.lockstep.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -8,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Forwards loopback connections to a gateway, and can imitate its pause by holding all bytes in both directions. */
 final class TcpProxy implements AutoCloseable {
@@ -17,6 +21,8 @@ final class TcpProxy implements AutoCloseable {
     private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
     private volatile boolean isDiscardingReplies;
+    private final AtomicReference<CompletableFuture<Void>> requestLoss = new AtomicReference<>();
+    private volatile String lossMarker = "";
 
     TcpProxy(int targetPort) throws IOException {
         this.targetPort = targetPort;
@@ -47,6 +53,14 @@ final class TcpProxy implements AutoCloseable {
         isDiscardingReplies = false;
     }
 
+    /** Discards a connection's requests from the next one that contains marker, whose arrival completes the future. */
+    CompletableFuture<Void> discardRequestsFrom(String marker) {
+        lossMarker = marker;
+        CompletableFuture<Void> loss = new CompletableFuture<>();
+        requestLoss.set(loss);
+        return loss;
+    }
+
     void dropConnections() throws IOException {
         for (Socket socket : sockets) {
             socket.close();
@@ -66,6 +80,11 @@ final class TcpProxy implements AutoCloseable {
                 Socket client = listener.accept();
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
                 sockets.addAll(List.of(client, server));
+                if (listener.isClosed()) {
+                    // An accept that is concurrent with close can still return a connection.
+                    dropConnections();
+                    return;
+                }
                 Thread.startVirtualThread(() -> forwardBytes(client, server, false));
                 Thread.startVirtualThread(() -> forwardBytes(server, client, true));
             }
@@ -79,6 +98,11 @@ final class TcpProxy implements AutoCloseable {
         try (target) {
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 resumption.join();
+                if (!isReply && requestLoss.get() != null && new String(buffer, 0, count, UTF_8).contains(lossMarker)) {
+                    requestLoss.getAndSet(null).complete(null);
+                    source.getInputStream().transferTo(OutputStream.nullOutputStream());
+                    return;
+                }
                 if (!isReply || !isDiscardingReplies) {
                     target.getOutputStream().write(buffer, 0, count);
                 }

@@ -18,6 +18,11 @@ public interface Backend {
     /** Returns a catalog with every change that was committed before this call. */
     CompletableFuture<Catalog> fetchCatalog();
 
+    /** Completes once the cached catalog is recent enough to authorize the rows of an open cursor. It never fails. */
+    default CompletableFuture<Void> awaitRecentCatalog() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Returns a catalog with every acknowledged change that {@linkplain Catalog#restrictsWritesOf restricts writes}. */
     default CompletableFuture<Catalog> fetchWriteCatalog() {
         return fetchCatalog();

@@ -27,6 +27,7 @@ import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -386,11 +387,22 @@ public final class SqlSession {
                 ? acquireSnapshot(select, options)
                 : new Snapshot(0, backend.getCachedCatalog());
         openTransaction().checkReadable(select.plan(), snapshot.catalog());
+        Runnable accessCheck = binder.getLastAccessCheck();
         return new Rows(
                 "SELECT",
                 select.columns(),
-                new AuthorizedCursor(
-                        new QueryRunner(backend, waiter, snapshot).run(select), binder.getLastAccessCheck()));
+                new AuthorizedCursor(new QueryRunner(backend, waiter, snapshot).run(select), () -> {
+                    awaitRecentCatalog();
+                    accessCheck.run();
+                }));
+    }
+
+    /** Waits while the backend has been cut off for so long that the user's grants may have been revoked. */
+    public void awaitRecentCatalog() {
+        CompletableFuture<Void> confirmation = backend.awaitRecentCatalog();
+        if (!confirmation.isDone()) {
+            waiter.await(confirmation);
+        }
     }
 
     private Snapshot acquireSnapshot(Select select, ReadOptions options) {

@@ -15,7 +15,6 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.ProducerRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
-import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -126,15 +125,6 @@ public final class SequencerClient {
     /** Reads, linearizably, a producer's last sequence number and its entries that overlap an inclusive range. */
     public CompletableFuture<ProducerHistory> getProducer(String producer, long fromSequence, long toSequence) {
         return readProducerPages(new ProducerRequest(producer, fromSequence, toSequence), new ArrayList<>());
-    }
-
-    /** Makes the sequencers refuse all further entries of a stream. Returns false if the producer has applied sequence. */
-    public CompletableFuture<Boolean> fenceStream(String producer, long streamId, long sequence) {
-        return channel.call(
-                        SequencerProtocol.FENCE_STREAM,
-                        () -> new Command.FenceStream(producer, streamId, sequence),
-                        Policy.WRITE)
-                .thenApply(SequencerProtocol.CommandResponse::isApplied);
     }
 
     public CompletableFuture<ProducerList> listProducers(String prefix) {

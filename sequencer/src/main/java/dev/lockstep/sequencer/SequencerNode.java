@@ -185,7 +185,6 @@ public final class SequencerNode {
     }
 
     private void registerWriteHandlers() {
-        serve(SequencerProtocol.FENCE_STREAM, Leadership::commitCommand);
         serve(
                 SequencerProtocol.RETIRE_PRODUCERS,
                 (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));

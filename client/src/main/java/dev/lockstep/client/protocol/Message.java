@@ -29,7 +29,7 @@ public sealed interface Message {
     /** Both directions: SCRAM's server-first, client-final and server-final messages. */
     record Authentication(String scramMessage) implements Message {}
 
-    /** Gateway: sent on an idle connection, with the time since the gateway last published a timestamp. */
+    /** Gateway: sent on an idle connection, and during an outage, with the time since the gateway last published a timestamp and reached the sequencers. */
     record Heartbeat(long stallMillis) implements Message {}
 
     record Failure(long requestId, ErrorCode code, String message) implements Message {

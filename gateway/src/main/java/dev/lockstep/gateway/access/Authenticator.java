@@ -12,8 +12,8 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.ScramVerifier;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -52,15 +52,6 @@ public final class Authenticator {
         return user == null ? null : user.verifier();
     }
 
-    /** Throws unless the user still has the verifier under which a caller authenticated. */
-    public static void checkPasswordUnchanged(Catalog catalog, String userName, @Nullable ScramVerifier original) {
-        ScramVerifier current = findVerifier(catalog, userName);
-        if (original == null || current == null || !Arrays.equals(original.storedKey(), current.storedKey())) {
-            throw LockstepException.format(
-                    ErrorCode.AUTHENTICATION_FAILED, "the credentials of user \"%s\" have been revoked", userName);
-        }
-    }
-
     /** Returns the principal, or throws AUTHENTICATION_FAILED. It may block. */
     public Principal verifyPassword(Catalog catalog, String userName, String password) {
         ScramVerifier verifier = Objects.requireNonNullElse(findVerifier(catalog, userName), mockVerifier);
@@ -76,7 +67,8 @@ public final class Authenticator {
             throw LockstepException.format(
                     ErrorCode.AUTHENTICATION_FAILED, "password authentication failed for user \"%s\"", userName);
         }
-        return Principal.forPassword(userName);
+        return new Principal(
+                requireUser(catalog, userName), catalog.getVersion(), Principal.Scope.PASSWORD, List.of(), null);
     }
 
     private boolean deriveOutcome(String cacheKey, ScramVerifier verifier, String password) {

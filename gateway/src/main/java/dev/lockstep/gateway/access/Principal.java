@@ -2,16 +2,30 @@ package dev.lockstep.gateway.access;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.CatalogUser.RevokedToken;
+import dev.lockstep.query.Login;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated caller. A token narrows its user's grants and never extends them.
  *
+ * @param user the user in the catalog that the credentials were checked against
+ * @param loginVersion the version of that catalog
  * @param viewNames if not empty, the caller may only subscribe, and only to these views
- * @param expiryMillis the wall-clock time at which the caller's token ends
+ * @param token the caller's token, or null for a password
  */
-public record Principal(String userName, Scope scope, List<String> viewNames, long expiryMillis) {
+public record Principal(
+        CatalogUser user,
+        long loginVersion,
+        Scope scope,
+        List<String> viewNames,
+        @Nullable RevokedToken token) {
     /** What a caller may do; each scope includes those before it. */
     public enum Scope {
         SUBSCRIBE,
@@ -21,8 +35,13 @@ public record Principal(String userName, Scope scope, List<String> viewNames, lo
         PASSWORD
     }
 
-    static Principal forPassword(String userName) {
-        return new Principal(userName, Scope.PASSWORD, List.of(), Long.MAX_VALUE);
+    public String userName() {
+        return user.name();
+    }
+
+    /** Returns the login of the caller's SQL session, which ends with its password. */
+    public Login toLogin() {
+        return new Login(user.name(), loginVersion, user.verifier());
     }
 
     public void checkScope(Scope required) {
@@ -44,9 +63,26 @@ public record Principal(String userName, Scope scope, List<String> viewNames, lo
         }
     }
 
-    public void checkExpiry(long nowMillis) {
-        if (nowMillis >= expiryMillis) {
+    /** Returns the user in a catalog that is not older than the login, or throws if the credentials have ended since. */
+    public CatalogUser checkCredentials(Catalog catalog, Gateway gateway) {
+        return checkCredentials(catalog, Tokens.getExpiryClockMillis(gateway));
+    }
+
+    CatalogUser checkCredentials(Catalog catalog, long nowMillis) {
+        CatalogUser current = catalog.findUser(user.name());
+        if (current == null
+                || current.nonce() != user.nonce()
+                || current.passwordNonce() != user.passwordNonce()
+                || !Objects.equals(current.verifier(), user.verifier())) {
+            throw LockstepException.format(
+                    ErrorCode.AUTHENTICATION_FAILED, "the credentials of user \"%s\" have been revoked", user.name());
+        }
+        if (token != null && nowMillis >= token.expiryMillis()) {
             throw new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the token has expired");
         }
+        if (token != null && current.revokedTokens().contains(token)) {
+            throw Tokens.createInvalidTokenError();
+        }
+        return current;
     }
 }

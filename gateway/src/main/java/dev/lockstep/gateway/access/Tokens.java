@@ -1,7 +1,9 @@
 package dev.lockstep.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
@@ -9,10 +11,12 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogUser.RevokedToken;
 import dev.lockstep.plan.catalog.ScramVerifier;
+import dev.lockstep.query.Snapshot;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -20,7 +24,7 @@ import java.util.List;
 
 /**
  * Bearer tokens: {@code base64url(principal) "." base64url(HMAC-SHA-256)}. The key derives from the user's stored
- * verifier, so every gateway accepts a token without shared state, and a password change revokes all of them.
+ * verifier and password nonce, so every gateway accepts a token without shared state, and a password change revokes all of them.
  */
 public final class Tokens {
     private static final int FORMAT_VERSION = 1;
@@ -30,37 +34,40 @@ public final class Tokens {
 
     private Tokens() {}
 
-    public static String createToken(Principal principal, Catalog catalog) {
+    /** Returns the time by which tokens expire. The cluster's timestamps lag after an outage, and a gateway's clock may be slow. */
+    public static long getExpiryClockMillis(Gateway gateway) {
+        return Math.max(System.currentTimeMillis(), gateway.getSeenTimestamp());
+    }
+
+    public static String createToken(
+            CatalogUser user, Principal.Scope scope, List<String> viewNames, long expiryMillis) {
         byte[] payload = new ByteWriter()
                 .writeVarint(FORMAT_VERSION)
-                .writeString(principal.userName())
-                .writeEnum(principal.scope())
-                .writeList(principal.viewNames(), (name, writer) -> writer.writeString(name))
-                .writeVarint(principal.expiryMillis())
+                .writeString(user.name())
+                .writeEnum(scope)
+                .writeList(viewNames, (name, writer) -> writer.writeString(name))
+                .writeVarint(expiryMillis)
                 .toByteArray();
         Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
-        return encoder.encodeToString(payload) + "."
-                + encoder.encodeToString(computeSignature(payload, principal.userName(), catalog));
+        return encoder.encodeToString(payload) + "." + encoder.encodeToString(computeSignature(payload, user));
     }
 
     /** Returns the token's principal, or throws AUTHENTICATION_FAILED. */
     public static Principal verifyToken(String token, Catalog catalog, long nowMillis) {
         Principal principal = decodeToken(token, catalog);
-        principal.checkExpiry(nowMillis);
-        if (Authenticator.requireUser(catalog, principal.userName())
-                .revokedTokens()
-                .contains(identifyToken(token, principal))) {
-            throw createInvalidTokenError();
-        }
+        principal.checkCredentials(catalog, nowMillis);
         return principal;
     }
 
-    /** Returns the next version of {@code catalog}, which refuses {@code token} and lists no expired token of its user. */
-    public static Catalog revokeToken(String token, Catalog catalog, long nowMillis) {
-        Principal principal = verifyToken(token, catalog, nowMillis);
-        CatalogUser user = Authenticator.requireUser(catalog, principal.userName());
+    /**
+     * Returns the next version of the catalog of a strict snapshot, which refuses the token of {@code principal}. It omits
+     * the user's revoked tokens that have expired by the snapshot's timestamp, and so for every gateway.
+     */
+    public static Catalog revokeToken(Principal principal, Snapshot strict) {
+        Catalog catalog = strict.catalog();
+        CatalogUser user = principal.checkCredentials(catalog, strict.timestamp());
         List<RevokedToken> tokens = new ArrayList<>(user.revokedTokens());
-        tokens.removeIf(revoked -> revoked.expiryMillis() <= nowMillis);
+        tokens.removeIf(revoked -> revoked.expiryMillis() <= strict.timestamp());
         if (tokens.size() >= MAX_REVOKED_TOKEN_COUNT) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -68,15 +75,10 @@ public final class Tokens {
                     user.name(),
                     MAX_REVOKED_TOKEN_COUNT);
         }
-        tokens.add(identifyToken(token, principal));
+        tokens.add(requireNonNull(principal.token()));
         return catalog.buildNextVersion()
                 .putUser(user.withRevokedTokens(tokens))
                 .build();
-    }
-
-    private static RevokedToken identifyToken(String token, Principal principal) {
-        byte[] signature = Base64.getUrlDecoder().decode(token.substring(token.indexOf('.') + 1));
-        return new RevokedToken(Longs.fromByteArray(signature), principal.expiryMillis());
     }
 
     private static Principal decodeToken(String token, Catalog catalog) {
@@ -86,14 +88,14 @@ public final class Tokens {
             byte[] signature = Base64.getUrlDecoder().decode(token.substring(separatorIndex + 1));
             ByteReader reader = new ByteReader(payload);
             reader.checkVersion("token", FORMAT_VERSION);
-            Principal principal = new Principal(
-                    reader.readString(),
-                    reader.readEnum(Principal.Scope.class),
-                    reader.readList(ByteReader::readString),
-                    reader.readVarint());
-            if (principal.scope() != Principal.Scope.PASSWORD
-                    && MessageDigest.isEqual(signature, computeSignature(payload, principal.userName(), catalog))) {
-                return principal;
+            CatalogUser user = Authenticator.requireUser(catalog, reader.readString());
+            Principal.Scope scope = reader.readEnum(Principal.Scope.class);
+            List<String> viewNames = reader.readList(ByteReader::readString);
+            long expiryMillis = reader.readVarint();
+            if (scope != Principal.Scope.PASSWORD
+                    && MessageDigest.isEqual(signature, computeSignature(payload, user))) {
+                RevokedToken identity = new RevokedToken(Longs.fromByteArray(signature), expiryMillis);
+                return new Principal(user, catalog.getVersion(), scope, viewNames, identity);
             }
         } catch (IllegalArgumentException | LockstepException _) {
             throw createInvalidTokenError();
@@ -101,15 +103,18 @@ public final class Tokens {
         throw createInvalidTokenError();
     }
 
-    private static byte[] computeSignature(byte[] payload, String userName, Catalog catalog) {
-        ScramVerifier verifier = Authenticator.findVerifier(catalog, userName);
+    private static byte[] computeSignature(byte[] payload, CatalogUser user) {
+        ScramVerifier verifier = user.verifier();
         if (verifier == null) {
             throw createInvalidTokenError();
         }
-        return ScramFunctions.hmac(MECHANISM, ScramFunctions.hmac(MECHANISM, verifier.serverKey(), KEY_LABEL), payload);
+        byte[] label = user.passwordNonce() == CatalogUser.NO_NONCE
+                ? KEY_LABEL
+                : Bytes.concat(KEY_LABEL, Longs.toByteArray(user.passwordNonce()));
+        return ScramFunctions.hmac(MECHANISM, ScramFunctions.hmac(MECHANISM, verifier.serverKey(), label), payload);
     }
 
-    private static LockstepException createInvalidTokenError() {
+    static LockstepException createInvalidTokenError() {
         return new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the token is invalid or revoked");
     }
 }

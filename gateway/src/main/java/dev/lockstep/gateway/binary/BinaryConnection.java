@@ -12,6 +12,9 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.ScramVerifier;
+import dev.lockstep.query.Login;
 import dev.lockstep.query.auth.ScramExchange;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.transport.runtime.LingeringClose;
@@ -22,6 +25,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,8 +36,12 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     /** The largest frame that a client may send. */
     private static final int MAX_FRAME_BYTES = 16 << 20;
 
+    /** A producer's frame holds a segment, whose own limit the stream checks. */
+    private static final int MAX_PRODUCER_FRAME_BYTES = 2 * MAX_FRAME_BYTES + (2 << 20);
+
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 2048;
     private static final int HEARTBEAT_IDLE_MILLIS = 300;
+    private static final int MIN_REPORTED_OUTAGE_MILLIS = 1000;
     private static final int AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
 
     /** Legal transitions are in declaration order, and from any state to FAILED. */
@@ -51,8 +59,8 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private final FrameDecoder decoder = new FrameDecoder(MAX_UNAUTHENTICATED_FRAME_BYTES);
     private State state = State.AWAITING_HELLO;
-    private String userName = "";
-    private long loginVersion;
+    private Login login = new Login("", 0);
+    private @Nullable ScramVerifier verifier;
     private @Nullable ScramExchange scram;
 
     /** Runs after the authentication, so that only a user learns about the cluster's history. */
@@ -61,6 +69,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     private @Nullable ProducerSession producer;
     private @Nullable RequestSession requests;
     private int idleMillis;
+    private int outageReportMillis;
     private int unauthenticatedMillis;
 
     private BinaryConnection(ConnectionContext context, Channel channel) {
@@ -75,7 +84,16 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
     }
 
     String getUserName() {
-        return userName;
+        return login.userName();
+    }
+
+    Login getLogin() {
+        return login;
+    }
+
+    /** Returns the user, or throws unless it is still the one who logged in. */
+    CatalogUser getUser() {
+        return login.getUser(context.gateway().getCachedCatalog());
     }
 
     @Override
@@ -175,20 +193,27 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         if (state == State.AWAITING_HELLO && message instanceof Message.Hello hello) {
 
             state = State.LOADING_CATALOG;
-            userName = hello.userName();
             runWhenDone(context.gateway().fetchStrictSnapshot(), strict -> {
                 positionCheck = () ->
                         ClientPositions.checkPosition(context.gateway().getHistory(), strict.timestamp(), hello.seen());
                 sendChallenge(strict.catalog(), hello);
             });
         } else if (state == State.AWAITING_PROOF && message instanceof Message.Authentication proof) {
-            sendMessage(new Message.Authentication(requireNonNull(scram).createServerFinal(proof.scramMessage())));
+            String serverFinal = requireNonNull(scram).createServerFinal(proof.scramMessage());
+            if (!Objects.equals(
+                    verifier, Authenticator.findVerifier(context.gateway().getCachedCatalog(), getUserName()))) {
+                throw LockstepException.format(
+                        ErrorCode.UNAVAILABLE,
+                        "user \"%s\" was changed during the login; connect again",
+                        getUserName());
+            }
+            sendMessage(new Message.Authentication(serverFinal));
             sendMessage(requireNonNull(positionCheck).get());
             positionCheck = null;
             scram = null;
             state = State.AUTHENTICATED;
             decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
-            reserveFramesFor(userName);
+            reserveFramesFor(getUserName());
         } else {
             throw new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the connection must authenticate first");
         }
@@ -204,8 +229,9 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         if (catalog.getVersion() == 0) {
             throw new LockstepException(ErrorCode.UNAVAILABLE, "the cluster is starting");
         }
-        loginVersion = catalog.getVersion();
-        scram = new ScramExchange(userName, Authenticator.findVerifier(catalog, userName));
+        login = new Login(hello.userName(), catalog.getVersion());
+        verifier = Authenticator.findVerifier(catalog, hello.userName());
+        scram = new ScramExchange(hello.userName(), verifier);
         sendMessage(new Message.Authentication(scram.createServerFirst(hello.scramMessage())));
         state = State.AWAITING_PROOF;
     }
@@ -215,14 +241,16 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
             producer.handleMessage(message);
         } else if (state == State.STREAMING) {
             throw Connection.createUnexpectedMessageError(message);
-        } else if (context.gateway().getCachedCatalog().hasNewerUser(userName, loginVersion)) {
-            throw LockstepException.format(ErrorCode.UNAVAILABLE, "user \"%s\" was recreated; connect again", userName);
+        } else if (context.gateway().getCachedCatalog().hasNewerUser(getUserName(), login.catalogVersion())) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "user \"%s\" was recreated; connect again", getUserName());
         } else if (message instanceof Message.OpenProducer open) {
             // A share of its own keeps the same user's queries from refusing a producer.
-            reserveFramesFor(userName + " (producer)");
+            reserveFramesFor(getUserName() + " (producer)");
+            decoder.setMaxFrameBytes(MAX_PRODUCER_FRAME_BYTES);
             state = State.STREAMING;
             consolidateFlushes();
-            ProducerSession session = new ProducerSession(context.gateway(), userName, open, this);
+            ProducerSession session = new ProducerSession(context.gateway(), login, open, this);
             producer = session;
             channel.closeFuture().addListener(_ -> session.close());
         } else if (message instanceof Message.Subscribe subscribe) {
@@ -249,11 +277,15 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private void handleTick() {
         idleMillis += Ticker.TICK_MILLIS;
-        if (idleMillis > HEARTBEAT_IDLE_MILLIS
+        long outageMillis = context.gateway().getOutageMillis();
+        // A busy connection learns of an outage too, since its replies may all be errors.
+        outageReportMillis = outageMillis > MIN_REPORTED_OUTAGE_MILLIS ? outageReportMillis + Ticker.TICK_MILLIS : 0;
+        if (Math.max(idleMillis, outageReportMillis) > HEARTBEAT_IDLE_MILLIS
                 && state != State.AWAITING_HELLO
                 && state != State.FAILED
                 && channel.isWritable()) {
-            sendMessage(new Message.Heartbeat(context.gateway().getStallMillis()));
+            outageReportMillis = 0;
+            sendMessage(new Message.Heartbeat(outageMillis));
         }
         if (state.compareTo(State.AUTHENTICATED) < 0
                 && (unauthenticatedMillis += Ticker.TICK_MILLIS) > AUTHENTICATION_TIMEOUT_MILLIS) {

@@ -59,7 +59,8 @@ final class BinaryFeedSink extends ChannelFeedSink {
                                 views,
                                 request.afterTimestamp(),
                                 request.minIntervalMillis(),
-                                request.isCursorResumable()));
+                                request.isCursorResumable(),
+                                connection.getLogin().catalogVersion()));
     }
 
     @Override

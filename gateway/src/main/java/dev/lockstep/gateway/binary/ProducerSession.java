@@ -10,10 +10,12 @@ import dev.lockstep.gateway.ingest.ClientStream;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
+import dev.lockstep.gateway.ingest.UnknownWriterException;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.query.Login;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
@@ -56,16 +58,17 @@ public final class ProducerSession implements CommitListener {
 
     private final AtomicLong unadmittedBytes = new AtomicLong();
 
-    public ProducerSession(Gateway gateway, String userName, Message.OpenProducer request, Peer peer) {
+    public ProducerSession(Gateway gateway, Login login, Message.OpenProducer request, Peer peer) {
         this.gateway = gateway;
-        this.userName = userName;
+        this.userName = login.userName();
         this.peer = peer;
         this.stream = gateway.getIngest()
                 .openProducer(
-                        ProducerIds.qualify(userName, request.producerId()),
+                        ProducerIds.qualify(login.getUser(gateway.getCachedCatalog()), request.producerId()),
                         request.firstSequence(),
                         new ClientStream(request.streamId(), request.replayEndSequence()),
                         this);
+        stream.setLoginVersion(login.catalogVersion());
     }
 
     /** Handles the client's next message. An exception ends the connection. */
@@ -177,6 +180,15 @@ public final class ProducerSession implements CommitListener {
         peer.endConnection(
                 code.isRetryable() || code == ErrorCode.ALREADY_APPLIED
                         ? Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure)
-                        : new Message.Refusal(code, failure.getMessage(), code != ErrorCode.PRODUCER_RETIRED));
+                        : new Message.Refusal(code, failure.getMessage(), coversEarlierConnections(failure)));
+    }
+
+    /**
+     * Another gateway may still hold a copy from an earlier connection. A refusal covers that copy only if its cause is
+     * permanent, unlike a missing grant: no table id is used twice, and no sequence number.
+     */
+    private static boolean coversEarlierConnections(LockstepException refusal) {
+        return refusal.getCode() == ErrorCode.UNDEFINED_TABLE
+                || (refusal.getCode() == ErrorCode.SEQUENCE_CONFLICT && !(refusal instanceof UnknownWriterException));
     }
 }

@@ -18,6 +18,7 @@ import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
@@ -69,8 +70,7 @@ final class RequestSession {
                         () -> new Message.ProducerState(
                                 get.requestId(),
                                 gateway.getIngest()
-                                        .getLastSequence(
-                                                ProducerIds.qualify(connection.getUserName(), get.producerId()))
+                                        .getLastSequence(ProducerIds.qualify(connection.getUser(), get.producerId()))
                                         .join()));
             default -> throw Connection.createUnexpectedMessageError(message);
         }
@@ -133,6 +133,8 @@ final class RequestSession {
     }
 
     private Message sendResult(long requestId, PointQueries.Result result) {
+        // The query was authorized by name, under a catalog that may be newer than the login.
+        connection.getUser();
         if (!result.rows().isEmpty()) {
             connection.sendMessage(createPage(requestId, 0, result.rows(), result.pool()));
         }
@@ -149,7 +151,7 @@ final class RequestSession {
             throw LockstepException.format(
                     ErrorCode.PROTOCOL_VIOLATION, "requestId=%d is in use, or its connection is closed", requestId);
         }
-        SqlSession session = new SqlSession(gateway, connection.getUserName());
+        SqlSession session = new SqlSession(gateway, connection.getLogin());
         QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation();
         reservation.resize(texts.stream()
                 .mapToLong(text -> TEXT_OVERHEAD_BYTES + 2L * text.length())
@@ -166,7 +168,8 @@ final class RequestSession {
 
     private Message describeTable(Message.DescribeTable request) {
         Catalog catalog = gateway.fetchCatalog().join();
-        TableDefinition table = ValidSegment.getWritableTable(catalog, connection.getUserName(), request.tableName());
+        CatalogUser user = connection.getLogin().getUser(catalog);
+        TableDefinition table = ValidSegment.getWritableTable(catalog, user.name(), request.tableName());
         return new Message.TableDescription(
                 request.requestId(),
                 table,

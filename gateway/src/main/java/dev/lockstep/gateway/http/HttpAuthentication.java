@@ -10,6 +10,7 @@ import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.query.budget.QueryMemory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
@@ -49,7 +50,7 @@ final class HttpAuthentication {
     }
 
     /** A token may be in the URL if allowsUrlToken, because an EventSource cannot set headers. */
-    static @Nullable String findToken(HttpExchange exchange, boolean allowsUrlToken) {
+    private static @Nullable String findToken(HttpExchange exchange, boolean allowsUrlToken) {
         String urlToken = allowsUrlToken ? exchange.getParameters().get("access_token") : null;
         return urlToken != null ? urlToken : findCredentials(exchange, "Bearer");
     }
@@ -57,7 +58,8 @@ final class HttpAuthentication {
     Principal authenticate(HttpExchange exchange, boolean allowsUrlToken) {
         String token = findToken(exchange, allowsUrlToken);
         if (token != null) {
-            return verifyWithCatalog(catalog -> Tokens.verifyToken(token, catalog, System.currentTimeMillis()));
+            return verifyWithCatalog(
+                    catalog -> Tokens.verifyToken(token, catalog, Tokens.getExpiryClockMillis(gateway)));
         }
         String credentials = decodeBase64(Objects.requireNonNullElse(findCredentials(exchange, "Basic"), ""));
         int separatorIndex = credentials.indexOf(':');
@@ -86,9 +88,9 @@ final class HttpAuthentication {
             throw new LockstepException(
                     ErrorCode.INVALID_REQUEST, "\"views\" must list at least one name, and needs scope=subscribe");
         }
-        long expiryMillis = System.currentTimeMillis() + 1000 * ttlSeconds;
-        String token = Tokens.createToken(
-                new Principal(principal.userName(), scope, views, expiryMillis), gateway.getCachedCatalog());
+        CatalogUser user = principal.checkCredentials(gateway.fetchCatalog().join(), gateway);
+        long expiryMillis = Tokens.getExpiryClockMillis(gateway) + 1000 * ttlSeconds;
+        String token = Tokens.createToken(user, scope, views, expiryMillis);
         exchange.sendJson(
                 new TokenResponse(token, Instant.ofEpochMilli(expiryMillis).toString()));
     }

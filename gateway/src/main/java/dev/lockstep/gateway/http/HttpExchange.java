@@ -13,6 +13,7 @@ import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.budget.QueryMemory;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -222,9 +223,7 @@ final class HttpExchange {
                 .schedule(
                         () -> {
                             if (!isResponseStarted && channel.isActive()) {
-                                channel.writeAndFlush(new DefaultFullHttpResponse(
-                                                HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
-                                        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+                                sendInterimResponse().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                                 scheduleProbe(probeCount + 1);
                             }
                         },
@@ -234,8 +233,12 @@ final class HttpExchange {
 
     private void sendContinue() {
         if (HttpUtil.is100ContinueExpected(request) && !isResponseStarted) {
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            sendInterimResponse();
         }
+    }
+
+    ChannelFuture sendInterimResponse() {
+        return channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
 
     private static <T> T decodeTarget(Supplier<T> decoder) {

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Hands a connection's decoded input from its event loop to its virtual thread, and stops reading while it is full. */
 final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
@@ -50,7 +52,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     private volatile boolean isDiscarding;
     private boolean hasOverflowed;
     private Runnable inputEndListener = () -> {};
-    private boolean hasInputEnded;
+    private volatile boolean hasInputEnded;
     private boolean hasEnded;
 
     HttpInbox(Channel channel) {
@@ -72,11 +74,29 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    boolean isEmpty() {
-        return items.isEmpty();
+    boolean hasInputEnded() {
+        return hasInputEnded;
     }
 
+    /** Returns whether the queue has a line feed of the current body, or its end. */
+    boolean hasLineEnd() {
+        return items.stream().anyMatch(HttpInbox::hasLineEnd);
+    }
+
+    static boolean hasLineEnd(Item item) {
+        return !(item instanceof Content(byte[] bytes, boolean isLast)) || isLast || Bytes.contains(bytes, (byte) '\n');
+    }
+
+    /** Returns the next item. A timeout ends the input. */
     Item takeItem(Duration timeout) {
+        Item item = pollItem(timeout);
+        hasEnded |= item == null;
+        return item == null ? new End() : item;
+    }
+
+    /** Returns the next item, or null after the timeout. */
+    @Nullable
+    Item pollItem(Duration timeout) {
         if (hasEnded) {
             return new End();
         }
@@ -87,11 +107,11 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
             Thread.currentThread().interrupt();
             item = null;
         }
-        hasEnded |= item == null || item instanceof End || item instanceof Overflow;
+        hasEnded |= item instanceof End || item instanceof Overflow;
         if (item != null && addQueuedBytes(-getSizeBytes(item))) {
             channel.eventLoop().execute(this::updateReading);
         }
-        return item == null ? new End() : item;
+        return item;
     }
 
     @Override

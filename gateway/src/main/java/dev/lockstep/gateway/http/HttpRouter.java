@@ -42,7 +42,7 @@ final class HttpRouter {
         QueryEndpoint queries = new QueryEndpoint(context);
         routesByPath = ImmutableMap.<String, Route>builder()
                 .put(
-                        "/v1/transactions",
+                        TransactionEndpoint.TRANSACTIONS_PATH,
                         new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::saveTransactions))
                 .put(
                         TransactionEndpoint.PRODUCERS_PATH,
@@ -112,6 +112,8 @@ final class HttpRouter {
             exchange.channel.close();
         } else if (path.equals(SUBSCRIBE_PATH) && failure.getCode().isRetryable()) {
             EventStreamSink.sendRetry(exchange, failure);
+        } else if (ProducerRequests.isProducerRequest(exchange)) {
+            ProducerRequests.sendFailure(exchange, failure);
         } else {
             exchange.sendFailure(failure);
         }

@@ -6,6 +6,7 @@ import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.gateway.ingest.IngestMemory;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.time.Duration;
 
 /**
  * A request body that reserves the memory which parsing its bytes takes, and fails the read that would exceed the limit.
@@ -23,7 +24,13 @@ final class MeteredBody extends FilterInputStream {
 
     private static final long GRANULE_BYTES = 32 << 10;
 
+    /** How long an upload keeps the growth permit while it waits for its client. */
+    private static final Duration PERMIT_IDLE_TIMEOUT = Duration.ofMillis(250);
+
+    private final RequestBody body;
     private final IngestMemory memory;
+    private final IngestMemory.UserShare share;
+    private final MemoryAccount.Reservation shareReservation;
     private final MemoryAccount.Reservation reservation;
     private final ChangeSegmentBuilder builder;
     private final TransactionReply reply;
@@ -35,9 +42,17 @@ final class MeteredBody extends FilterInputStream {
     /** The builder keeps the buffers of its largest segment. */
     private long maxSegmentBytes;
 
-    MeteredBody(RequestBody body, IngestMemory memory, ChangeSegmentBuilder builder, TransactionReply reply) {
+    MeteredBody(
+            RequestBody body,
+            IngestMemory memory,
+            String userName,
+            ChangeSegmentBuilder builder,
+            TransactionReply reply) {
         super(body);
+        this.body = body;
         this.memory = memory;
+        this.share = memory.getUserShare(userName);
+        this.shareReservation = share.openReservation();
         this.reservation = memory.openReservation();
         this.builder = builder;
         this.reply = reply;
@@ -56,6 +71,9 @@ final class MeteredBody extends FilterInputStream {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
+        if (hasGrowthPermit && !body.isAtLineEnd() && !body.awaitInput(PERMIT_IDLE_TIMEOUT)) {
+            releaseGrowthPermit();
+        }
         int count = in.read(target, offset, length);
         if (count > 0) {
             changeBytes = (builder.getChangeCount() == changeCount ? changeBytes : 0) + count;
@@ -73,23 +91,27 @@ final class MeteredBody extends FilterInputStream {
     @Override
     public void close() {
         reservation.close();
+        shareReservation.close();
         releaseGrowthPermit();
     }
 
     private void releaseGrowthPermit() {
         if (hasGrowthPermit) {
             hasGrowthPermit = false;
-            memory.releaseGrowthPermit();
+            share.releaseGrowthPermit();
         }
     }
 
     private void reserveBytes(long sizeBytes) {
         long roundedBytes = (sizeBytes / GRANULE_BYTES + 1) * GRANULE_BYTES;
         if (!hasGrowthPermit && roundedBytes > Math.max(GRANULE_BYTES, reservation.getSizeBytes())) {
-            hasGrowthPermit = memory.acquireGrowthPermit();
+            hasGrowthPermit = share.acquireGrowthPermit();
         }
-        LockstepException refusal =
-                roundedBytes == reservation.getSizeBytes() ? null : memory.tryResize(reservation, roundedBytes);
+        if (roundedBytes == reservation.getSizeBytes()) {
+            return;
+        }
+        LockstepException refusal = share.tryResize(shareReservation, roundedBytes);
+        refusal = refusal == null ? memory.tryResize(reservation, roundedBytes) : refusal;
         if (refusal != null) {
             throw refusal;
         }

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.http;
 
 import com.google.common.base.Joiner;
+import dev.lockstep.change.Utf8Text;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
@@ -31,6 +32,11 @@ record QueryEndpoint(ConnectionContext context) {
     /** A result up to this size is sent whole, so that an error in it still gets its status code. */
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
+    /** The buffer has up to twice the size of its content, of which the channel holds a copy. */
+    private static final long COPIES_PER_RESPONSE = 3;
+
+    private static final int RESERVATION_STEP_BYTES = 32 << 10;
+
     record QueryRequest(
             @Nullable List<String> queries,
             @Nullable Long asOf,
@@ -50,12 +56,17 @@ record QueryEndpoint(ConnectionContext context) {
         if (queries == null || queries.contains(null)) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"queries\" must be an array of strings");
         }
+        queries.forEach(query -> Utf8Text.checkEncodable("a query", query));
         ReadOptions options = getReadOptions(request, exchange.seenTimestamp.get());
         runSession(
                 exchange,
                 principal,
                 List.of(),
-                (session, handler) -> session.executeQueries(queries, options, handler));
+                (session, handler) -> session.executeQueries(queries, options, rows -> {
+                    // The cached catalog is now as new as the snapshot.
+                    principal.checkCredentials(context.gateway().getCachedCatalog(), context.gateway());
+                    handler.accept(rows);
+                }));
     }
 
     void runScript(HttpExchange exchange, Principal principal) throws IOException {
@@ -71,6 +82,8 @@ record QueryEndpoint(ConnectionContext context) {
         if (sql == null) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "\"sql\" must be a string");
         }
+        Utf8Text.checkEncodable("\"sql\"", sql);
+        principal.checkCredentials(context.gateway().fetchWriteCatalog().join(), context.gateway());
         List<Long> rowCounts = new ArrayList<>();
         runSession(
                 exchange,
@@ -98,8 +111,23 @@ record QueryEndpoint(ConnectionContext context) {
             Principal principal,
             List<Long> rowCounts,
             ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
-        ResultWriter results = new ResultWriter(exchange);
-        SqlSession session = new SqlSession(context.gateway(), principal.userName());
+        principal.checkCredentials(context.gateway().getCachedCatalog(), context.gateway());
+        try (QueryMemory.Reservation reservation = ConnectionContext.openReservation(principal.userName())) {
+            SqlSession session = new SqlSession(context.gateway(), principal.toLogin());
+            writeResults(exchange, session, new ResultWriter(exchange, reservation), rowCounts, statements);
+            if (!exchange.channel.isWritable()) {
+                // The response stays reserved until the client has read it.
+                BlockingWriter.writeAndWait(exchange.channel, Unpooled.EMPTY_BUFFER);
+            }
+        }
+    }
+
+    private void writeResults(
+            HttpExchange exchange,
+            SqlSession session,
+            ResultWriter results,
+            List<Long> rowCounts,
+            ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
         ChannelFutureListener canceller = _ -> session.cancelAll();
         exchange.detectDisconnect();
         context.acquireRequestPermit();
@@ -117,9 +145,12 @@ record QueryEndpoint(ConnectionContext context) {
     private static final class ResultWriter {
         private final HttpExchange exchange;
         private final ByteWriter writer = new ByteWriter(1024);
+        private final QueryMemory.Reservation reservation;
+        private int reservedSize = RESERVATION_STEP_BYTES;
         private int resultCount;
 
-        ResultWriter(HttpExchange exchange) {
+        ResultWriter(HttpExchange exchange, QueryMemory.Reservation reservation) {
+            this.reservation = reservation;
             this.exchange = exchange;
             JsonSupport.writeAscii("{\"results\":[", writer);
         }
@@ -137,6 +168,10 @@ record QueryEndpoint(ConnectionContext context) {
                             result.columns(),
                             result.cursor().getPool(),
                             isFirstRow ? writer : writer.writeByte(','));
+                    if (writer.getSize() > reservedSize) {
+                        reservedSize = writer.getSize() + RESERVATION_STEP_BYTES;
+                        reservation.resize(COPIES_PER_RESPONSE * reservedSize);
+                    }
                     if (writer.getSize() > MAX_BUFFERED_BYTES) {
                         sendChunk();
                     }

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A request's body as a blocking stream, which can also be read as one stream for each line. */
 final class RequestBody extends InputStream {
@@ -16,6 +17,7 @@ final class RequestBody extends InputStream {
     private final HttpInbox inbox;
     private final Runnable firstReadHandler;
     private byte[] bytes = new byte[0];
+    private HttpInbox.@Nullable Item nextItem;
     private int position;
     private boolean isStarted;
     private boolean isLast;
@@ -25,6 +27,10 @@ final class RequestBody extends InputStream {
     RequestBody(HttpInbox inbox, Runnable firstReadHandler) {
         this.inbox = inbox;
         this.firstReadHandler = firstReadHandler;
+    }
+
+    boolean isAtLineEnd() {
+        return isAtLineEnd;
     }
 
     boolean isStarted() {
@@ -38,9 +44,22 @@ final class RequestBody extends InputStream {
         return fillBuffer();
     }
 
-    /** Returns whether a read would wait for the client. */
-    boolean isDrained() {
-        return position == bytes.length && inbox.isEmpty();
+    /** Returns whether the next line can be read without waiting for the client. */
+    boolean hasWholeLine() {
+        return isLast
+                || findLineFeed(bytes.length) >= 0
+                || (nextItem != null && HttpInbox.hasLineEnd(nextItem))
+                || inbox.hasLineEnd();
+    }
+
+    /** Waits until a read would not wait for the client, and returns false after the timeout. */
+    boolean awaitInput(Duration timeout) {
+        startReading();
+        if (position < bytes.length || isLast) {
+            return true;
+        }
+        nextItem = nextItem == null ? inbox.pollItem(timeout) : nextItem;
+        return nextItem != null;
     }
 
     /** Skips the rest of the body, and returns false if it exceeds maxBytes. */
@@ -69,9 +88,7 @@ final class RequestBody extends InputStream {
             return -1;
         }
         int count = Math.min(length, bytes.length - position);
-        int lineFeedIndex = isLineMode
-                ? ByteBufUtil.indexOf(Unpooled.wrappedBuffer(bytes), position, position + count, (byte) '\n')
-                : -1;
+        int lineFeedIndex = isLineMode ? findLineFeed(position + count) : -1;
         if (lineFeedIndex >= 0) {
             count = lineFeedIndex + 1 - position;
             isAtLineEnd = true;
@@ -81,13 +98,22 @@ final class RequestBody extends InputStream {
         return count;
     }
 
-    private boolean fillBuffer() throws IOException {
+    private void startReading() {
         if (!isStarted) {
             isStarted = true;
             firstReadHandler.run();
         }
+    }
+
+    private int findLineFeed(int endIndex) {
+        return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(bytes), position, endIndex, (byte) '\n');
+    }
+
+    private boolean fillBuffer() throws IOException {
+        startReading();
         while (position == bytes.length && !isLast) {
-            HttpInbox.Item item = inbox.takeItem(IDLE_TIMEOUT);
+            HttpInbox.Item item = nextItem == null ? inbox.takeItem(IDLE_TIMEOUT) : nextItem;
+            nextItem = null;
             if (item instanceof HttpInbox.Overflow) {
                 throw new LockstepException(
                         ErrorCode.OVERLOADED, "the gateway has no memory for the request body; retry later");

@@ -11,23 +11,22 @@ import java.util.concurrent.CompletionException;
 /** {@code POST /v1/tokens/revoke}: revokes the request's own bearer token. */
 record RevocationEndpoint(Gateway gateway) {
     void revokeToken(HttpExchange exchange, Principal principal) {
-        String token = HttpAuthentication.findCredentials(exchange, "Bearer");
-        if (token == null) {
+        if (principal.token() == null) {
             throw LockstepException.format(
                     ErrorCode.INVALID_REQUEST,
                     "the request of user \"%s\" has no bearer token to revoke",
                     principal.userName());
         }
-        while (!tryRevokeToken(token)) {
+        while (!tryRevokeToken(principal)) {
             // Another catalog change was committed first.
         }
         exchange.sendJson(Map.of("revoked", true));
     }
 
-    private boolean tryRevokeToken(String token) {
+    private boolean tryRevokeToken(Principal principal) {
         try {
-            gateway.changeCatalog(
-                            Tokens.revokeToken(token, gateway.fetchCatalog().join(), System.currentTimeMillis()))
+            gateway.changeCatalog(Tokens.revokeToken(
+                            principal, gateway.fetchStrictSnapshot().join()))
                     .join();
             return true;
         } catch (CompletionException failure) {

@@ -8,7 +8,6 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.ViewUsage;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.gateway.Gateway;
-import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.gateway.status.StatusReporter;
@@ -64,13 +63,12 @@ record StatusEndpoint(Gateway gateway) {
         Catalog catalog = gateway.getCachedCatalog();
         CatalogRelation table = catalog.findRelation(ConnectorTable.STATUS.getTableName());
         return table != null
-                && Authenticator.requireUser(catalog, principal.userName())
-                        .hasGrant(new Grant(Privilege.READ, table.id()));
+                && principal.checkCredentials(catalog, gateway).hasGrant(new Grant(Privilege.READ, table.id()));
     }
 
     private void addViews(ArrayNode views, Principal principal, List<ShardStatistics> shards) {
         Catalog catalog = gateway.getCachedCatalog();
-        CatalogUser user = Authenticator.requireUser(catalog, principal.userName());
+        CatalogUser user = principal.checkCredentials(catalog, gateway);
         Map<Integer, Long> sourceLags =
                 gateway.getStatusReporter().getConnectors().computeSourceLags(catalog);
         Map<Integer, ViewUsage> usageByView =

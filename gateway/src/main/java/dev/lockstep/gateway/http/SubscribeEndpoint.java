@@ -2,13 +2,10 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
-import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.feed.FeedViews;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.ScramVerifier;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -45,6 +42,7 @@ record SubscribeEndpoint(ConnectionContext context) {
         viewNames.forEach(principal::checkView);
         Long cursor = getCursor(exchange, parameters);
         Catalog catalog = context.gateway().fetchCatalog().join();
+        principal.checkCredentials(catalog, context.gateway());
         checkClusterId(exchange, cursor);
         exchange.detectDisconnect();
         List<FeedView> views = ConnectionContext.runStatement(
@@ -63,7 +61,8 @@ record SubscribeEndpoint(ConnectionContext context) {
                 views,
                 cursor,
                 getInteger(parameters, "min_interval_ms", 0),
-                Boolean.parseBoolean(parameters.get("resumable")));
+                Boolean.parseBoolean(parameters.get("resumable")),
+                principal.loginVersion());
         EventStreamSink sink = new EventStreamSink(
                 exchange,
                 context.queuedFeedBytes(),
@@ -91,16 +90,10 @@ record SubscribeEndpoint(ConnectionContext context) {
     }
 
     private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
-        ScramVerifier verifier = Authenticator.findVerifier(context.gateway().getCachedCatalog(), principal.userName());
-        String token = HttpAuthentication.findToken(exchange, true);
         try {
             while (!exchange.channel.closeFuture().awaitUninterruptibly(CHECK_INTERVAL_MILLIS)) {
-                if (token != null) {
-                    Tokens.verifyToken(token, context.gateway().getCachedCatalog(), System.currentTimeMillis());
-                }
-                Authenticator.checkPasswordUnchanged(
-                        context.gateway().getCachedCatalog(), principal.userName(), verifier);
-                if (context.gateway().getStallMillis() > MAX_STALL_MILLIS) {
+                principal.checkCredentials(context.gateway().getCachedCatalog(), context.gateway());
+                if (context.gateway().getOutageMillis() > MAX_STALL_MILLIS) {
                     throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
                 }
             }

@@ -3,24 +3,31 @@ package dev.lockstep.gateway.http;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
-import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.sequencer.ProducerList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** {@code POST /v1/transactions}, and the requests that read and retire producers. */
 record TransactionEndpoint(Gateway gateway) {
+    static final String TRANSACTIONS_PATH = "/v1/transactions";
     static final String PRODUCERS_PATH = "/v1/producers/";
 
     void describeProducer(HttpExchange exchange, Principal principal) {
         String producerId =
-                ProducerIds.qualify(principal.userName(), exchange.getPath().substring(PRODUCERS_PATH.length()));
-        exchange.sendJson(Map.of(
-                "last_sequence", gateway.getIngest().getLastSequence(producerId).join()));
+                ProducerIds.qualify(principal.user(), exchange.getPath().substring(PRODUCERS_PATH.length()));
+        long lastSequence = gateway.getIngest().getLastSequence(producerId).join();
+        principal.checkCredentials(gateway.getCachedCatalog(), gateway);
+        // A client that asks for the last sequence number continues from there, not from its failed line.
+        ProducerRequests.getFailedSequences(exchange).remove(producerId);
+        exchange.sendJson(Map.of("last_sequence", lastSequence));
     }
 
     void saveTransactions(HttpExchange exchange, Principal principal) {
@@ -31,51 +38,98 @@ record TransactionEndpoint(Gateway gateway) {
         if ((producerName == null) != (sequence == null)) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "producer and sequence must be given together");
         }
-        String producerId = producerName == null ? null : ProducerIds.qualify(principal.userName(), producerName);
-        TransactionReply reply = new TransactionReply(exchange);
+        String producerId = producerName == null ? null : ProducerIds.qualify(principal.user(), producerName);
+        TransactionReply reply = new TransactionReply(exchange, producerId != null);
         long firstSequence = sequence == null ? 0 : sequence;
         IngestStream stream = producerId == null
                 ? gateway.getIngest().openStream(reply)
                 : gateway.getIngest().openProducer(producerId, firstSequence, reply);
         try {
-            new TransactionUpload(
-                            gateway, principal.userName(), producerId, firstSequence, exchange.body, stream, reply)
-                    .readLines();
-            reply.awaitCompletion();
+            stream.setLoginVersion(principal.loginVersion());
+            TransactionUpload upload =
+                    new TransactionUpload(gateway, principal, producerId, firstSequence, exchange.body, stream, reply);
+            if (producerId == null) {
+                upload.readLines();
+                reply.awaitCompletion();
+                return;
+            }
+            stream.setSubmissionGate(new ClientProbe(exchange)::checkConnected);
+            Map<String, Long> failedSequences = ProducerRequests.getFailedSequences(exchange);
+            Long failedSequence = failedSequences.remove(producerId);
+            if (failedSequence != null && failedSequence < firstSequence) {
+                upload.refuseNewLines(LockstepException.format(
+                        ErrorCode.SEQUENCE_GAP,
+                        "sequence=%d follows sequence=%d, which has failed on this connection",
+                        firstSequence,
+                        failedSequence));
+            }
+            upload.readLines();
+            reply.awaitCompletion().ifPresent(index -> failedSequences.put(producerId, firstSequence + index));
         } finally {
             stream.close();
         }
     }
 
     void listProducers(HttpExchange exchange, Principal principal) {
-        String userPrefix = getUserPrefix(exchange, principal);
-        ProducerList producers = gateway.getIngest()
-                .listProducers(userPrefix + exchange.getParameters().getOrDefault("prefix", ""))
-                .join();
+        Catalog catalog = gateway.fetchCatalog().join();
+        String userName = getOwnerName(exchange, principal, catalog);
+        CatalogUser owner = catalog.findUser(userName);
+        int count = 0;
         Map<String, Long> lastSequences = new TreeMap<>();
-        producers
-                .lastSequences()
-                .forEach((id, sequence) -> lastSequences.put(id.substring(userPrefix.length()), sequence));
-        exchange.sendJson(Map.of("count", producers.count(), "last_sequences", lastSequences));
+        for (String userPrefix :
+                owner == null ? listUserPrefixes(userName) : List.of(ProducerIds.getUserPrefix(owner))) {
+            ProducerList producers = gateway.getIngest()
+                    .listProducers(userPrefix + exchange.getParameters().getOrDefault("prefix", ""))
+                    .join();
+            count += producers.count();
+            producers
+                    .lastSequences()
+                    .forEach((id, sequence) -> lastSequences.put(id.substring(userPrefix.length()), sequence));
+        }
+        exchange.sendJson(Map.of("count", count, "last_sequences", lastSequences));
     }
 
+    /** A superuser also retires the ids of the dropped users of that name. */
     void retireProducers(HttpExchange exchange, Principal principal) {
-        String userPrefix = getUserPrefix(exchange, principal);
+        Catalog catalog = gateway.fetchCatalog().join();
+        String userName = getOwnerName(exchange, principal, catalog);
         String prefix = exchange.getParameters().getOrDefault("prefix", "");
         ProducerIds.checkLength("prefix", prefix);
-        gateway.getIngest().retireProducers(userPrefix + prefix).join();
+        CatalogUser owner = catalog.findUser(userName);
+        Set<String> userPrefixes = new LinkedHashSet<>();
+        if (exchange.getParameters().containsKey("user")
+                && principal.checkCredentials(catalog, gateway).superuser()) {
+            listUserPrefixes(userName).stream()
+                    .filter(userPrefix -> gateway.getIngest()
+                                    .listProducers(userPrefix + prefix)
+                                    .join()
+                                    .count()
+                            > 0)
+                    .forEach(userPrefixes::add);
+        }
+        if (userPrefixes.isEmpty()) {
+            // The sequencers tell a prefix that is already retired from one that no id has.
+            userPrefixes.add(owner == null ? listUserPrefixes(userName).getLast() : ProducerIds.getUserPrefix(owner));
+        }
+        userPrefixes.forEach(userPrefix ->
+                gateway.getIngest().retireProducers(userPrefix + prefix).join());
         exchange.sendJson(Map.of("retired_prefix", prefix));
     }
 
-    /** Returns the prefix of the caller's producer ids, or of those of the user that a superuser names. */
-    private String getUserPrefix(HttpExchange exchange, Principal principal) {
+    private List<String> listUserPrefixes(String userName) {
+        return ProducerIds.listUserPrefixes(
+                userName, prefix -> gateway.getIngest().listProducers(prefix).join());
+    }
+
+    /** Returns the caller's name, or that of the user that a superuser names. */
+    private String getOwnerName(HttpExchange exchange, Principal principal, Catalog catalog) {
         exchange.checkParameterNames(name -> name.equals("prefix") || name.equals("user"));
         String userName = exchange.getParameters().getOrDefault("user", principal.userName());
-        CatalogUser caller = Authenticator.requireUser(gateway.fetchCatalog().join(), principal.userName());
+        CatalogUser caller = principal.checkCredentials(catalog, gateway);
         if (!userName.equals(caller.name()) && !caller.superuser()) {
             throw LockstepException.format(
                     ErrorCode.PERMISSION_DENIED, "only a superuser may access the producers of user=%s", userName);
         }
-        return ProducerIds.getUserPrefix(userName);
+        return userName;
     }
 }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class TransactionReply implements CommitListener {
     private record Range(int transactionCount, long timestamp, int firstIndex) {}
 
     private final HttpExchange exchange;
+    private final boolean hasProducer;
     private final Deque<Range> unsentRanges = new ArrayDeque<>();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private long expectedCount = Long.MAX_VALUE;
@@ -37,7 +39,8 @@ final class TransactionReply implements CommitListener {
     private volatile int unsentRangeCount;
     private volatile @Nullable LockstepException failure;
 
-    TransactionReply(HttpExchange exchange) {
+    TransactionReply(HttpExchange exchange, boolean hasProducer) {
+        this.hasProducer = hasProducer;
         this.exchange = exchange;
     }
 
@@ -55,8 +58,10 @@ final class TransactionReply implements CommitListener {
         updateState(() -> expectedCount = transactionCount);
     }
 
-    void awaitCompletion() {
+    /** Waits until the reply has ended, and returns the index of the failed transaction, if any. */
+    OptionalLong awaitCompletion() {
         completion.join();
+        return failure == null ? OptionalLong.empty() : OptionalLong.of(committedCount);
     }
 
     @Override
@@ -73,7 +78,7 @@ final class TransactionReply implements CommitListener {
 
     @Override
     public void handleFailure(LockstepException cause) {
-        updateState(() -> failure = cause);
+        updateState(() -> failure = hasProducer ? ProducerRequests.describeFailure(cause) : cause);
     }
 
     private void updateState(Runnable update) {
@@ -90,7 +95,7 @@ final class TransactionReply implements CommitListener {
         }
         LockstepException cause = failure;
         if (cause != null && committedCount == 0) {
-            exchange.sendFailure(cause);
+            HttpRouter.sendFailure(exchange, TransactionEndpoint.TRANSACTIONS_PATH, cause);
             completion.complete(null);
             return;
         }

@@ -7,6 +7,7 @@ import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.ingest.DroppedTables;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ValidSegment;
@@ -14,6 +15,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.sequencer.SequencedEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -23,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses one request's lines into the segments of a stream. The request's thread owns it. */
 final class TransactionUpload {
+    /** An upload that is idle between two lines for this long releases its buffers. */
+    private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofMillis(500);
+
     private final Gateway gateway;
-    private final String userName;
+    private final Principal principal;
     private final @Nullable String producerId;
     private final long firstSequence;
     private final TransactionReply reply;
     private final IngestStream stream;
-    private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final RequestBody body;
-    private final MeteredBody input;
+    private ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+    private MeteredBody input;
+    private @Nullable LockstepException newLineRefusal;
     private Catalog catalog;
     private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
     private long sentTransactionCount;
@@ -42,28 +48,34 @@ final class TransactionUpload {
 
     TransactionUpload(
             Gateway gateway,
-            String userName,
+            Principal principal,
             @Nullable String producerId,
             long firstSequence,
             RequestBody body,
             IngestStream stream,
             TransactionReply reply) {
         this.gateway = gateway;
-        this.userName = userName;
+        this.principal = principal;
         this.producerId = producerId;
         this.firstSequence = firstSequence;
         this.reply = reply;
-        this.catalog = fetchCatalog(gateway, producerId);
+        this.catalog = gateway.fetchCatalog().join();
+        principal.checkCredentials(catalog, gateway);
         this.body = body;
-        this.input = new MeteredBody(body, gateway.getIngest().getMemory(), builder, reply);
+        this.input = new MeteredBody(body, gateway.getIngest().getMemory(), principal.userName(), builder, reply);
         this.stream = stream;
+    }
+
+    /** Acknowledges only lines that are already applied, and ends the reply with refusal at the first other one. */
+    void refuseNewLines(LockstepException refusal) {
+        newLineRefusal = refusal;
     }
 
     /** Reads up to the first invalid line, and tells the reply what to expect. */
     void readLines() {
         JsonTransactionReader reader = createReader();
         long lineNumber = 1;
-        try (input) {
+        try {
             for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
                 input.startLine();
                 if (reader.readTransaction(input)) {
@@ -74,7 +86,13 @@ final class TransactionUpload {
                     original = null;
                     reader = createReader();
                     sendCommitted();
-                } else if (hasOpenChunks || builder.isFull() || body.isDrained()) {
+                }
+                if (!body.hasWholeLine()) {
+                    sendCommitted();
+                    if (!body.awaitInput(BUFFER_IDLE_TIMEOUT)) {
+                        reader = replaceBuffers();
+                    }
+                } else if (hasOpenChunks || builder.isFull()) {
                     sendCommitted();
                 }
             }
@@ -88,15 +106,17 @@ final class TransactionUpload {
             sendCommitted();
             stream.refuseNext(
                     new LockstepException(cause.getCode(), "line " + lineNumber + ": " + cause.getMessage(), cause));
+        } finally {
+            input.close();
         }
     }
 
-    private static Catalog fetchCatalog(Gateway gateway, @Nullable String producerId) {
-        try {
-            return gateway.fetchCatalog().join();
-        } catch (CompletionException failure) {
-            throw producerId == null ? failure : IngestStream.createUnknownOutcome(LockstepException.from(failure));
-        }
+    /** Replaces the empty builder, whose buffers have the size of its largest segment, and returns the new reader. */
+    private JsonTransactionReader replaceBuffers() {
+        input.close();
+        builder = new ChangeSegmentBuilder();
+        input = new MeteredBody(body, gateway.getIngest().getMemory(), principal.userName(), builder, reply);
+        return createReader();
     }
 
     private JsonTransactionReader createReader() {
@@ -123,8 +143,8 @@ final class TransactionUpload {
                 .filter(spelling -> catalog.findRelation(spelling) != null)
                 .findFirst()
                 .orElse(spellings.getFirst());
-        return catalog.getTable(
-                ValidSegment.getWritableTable(catalog, userName, name).id());
+        return catalog.getTable(ValidSegment.getWritableTable(catalog, principal.userName(), name)
+                .id());
     }
 
     /** Returns the table that the name had when the line was applied, if it is a retry, and otherwise the current one. */
@@ -180,7 +200,12 @@ final class TransactionUpload {
     private void sendSegment(ChangeSegment segment, boolean isLast) {
         input.startSegment();
         try {
-            ValidSegment valid = ValidSegment.validate(segment, gateway.getCachedCatalog(), userName);
+            if (newLineRefusal != null) {
+                throw newLineRefusal;
+            }
+            Catalog newest = gateway.getCachedCatalog();
+            principal.checkCredentials(newest, gateway);
+            ValidSegment valid = ValidSegment.validate(segment, newest, principal.userName());
             capacity.join();
             capacity = isLast ? stream.appendSegment(valid) : stream.appendChunk(valid);
         } catch (LockstepException refusal) {

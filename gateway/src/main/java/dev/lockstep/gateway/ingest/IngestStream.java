@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import static dev.lockstep.change.ChangeSegmentBuilder.MAX_SEGMENT_BYTES;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestStream {
     public static final long MAX_TRANSACTION_BYTES = 1L << 30;
-
-    /** Segments are cut at about 1 MiB, so this is in effect the limit on one change. */
-    private static final int MAX_SEGMENT_BYTES = 30 << 20;
 
     private static final int MAX_CHUNK_COUNT = 1 << 15;
     private static final long WINDOW_BYTES = 2 << 20;
@@ -67,6 +67,8 @@ public final class IngestStream {
     private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
+    private volatile @Nullable Supplier<CompletableFuture<Void>> submissionGate;
+    private boolean isAwaitingGate;
     private long nextSequence;
     private long windowBytes;
     private int inFlightCount;
@@ -121,8 +123,13 @@ public final class IngestStream {
         appendSegment(segment);
     }
 
-    void setLoginVersion(long version) {
+    public void setLoginVersion(long version) {
         loginVersion = version;
+    }
+
+    /** Makes each submission wait for a future of gate, whose failure ends the stream. It must precede all input. */
+    public void setSubmissionGate(Supplier<CompletableFuture<Void>> gate) {
+        submissionGate = gate;
     }
 
     /** Abandons the chunks of the unfinished transaction. */
@@ -323,11 +330,35 @@ public final class IngestStream {
             }
             if (!entry.isStored()
                     || entry.refusal != null
-                    || (externalCommitter == null && !checkTables(entry, catalog))) {
+                    || (externalCommitter == null && !checkTables(entry, catalog))
+                    || !passGate(entry)) {
                 break;
             }
             submitEntry(entry);
         }
+    }
+
+    private boolean passGate(PendingEntry entry) {
+        Supplier<CompletableFuture<Void>> gate = submissionGate;
+        if (gate == null || isAwaitingGate) {
+            return gate == null;
+        }
+        CompletableFuture<Void> opening = gate.get();
+        if (opening.state() == Future.State.SUCCESS) {
+            return true;
+        }
+        isAwaitingGate = true;
+        service.environment.whenComplete(
+                opening,
+                _ -> {
+                    isAwaitingGate = false;
+                    advance();
+                },
+                failure -> {
+                    entry.refuse(createUnknownOutcome(LockstepException.from(failure)));
+                    advance();
+                });
+        return false;
     }
 
     private boolean checkTables(PendingEntry entry, Catalog catalog) {
@@ -397,7 +428,8 @@ public final class IngestStream {
     public static LockstepException createUnknownOutcome(LockstepException cause) {
         return new LockstepException(
                 ErrorCode.OUTCOME_UNKNOWN,
-                "this attempt is not applied, but an earlier one may be: " + cause.getMessage(),
+                "this attempt is not applied (%s), but an earlier one may be: %s"
+                        .formatted(cause.getCode().getWireName(), cause.getMessage()),
                 cause);
     }
 

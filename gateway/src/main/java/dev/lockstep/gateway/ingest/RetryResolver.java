@@ -97,16 +97,7 @@ final class RetryResolver {
                     history.lastSequence() + 1));
         }
         LockstepException refusal = head.refusal;
-        if (refusal == null) {
-            return completedFuture(List.of());
-        }
-        if (client == null || refusal.getCode().isRetryable()) {
-            return failStream(refusal);
-        }
-        // A paused gateway may hold a copy from an earlier connection, which must not apply after a later GRANT.
-        return service.sequencer
-                .fenceStream(producerId, streamId, sequence)
-                .thenApply(isFenced -> isFenced ? List.of(new Failed(refusal)) : List.of());
+        return refusal == null ? completedFuture(List.of()) : failStream(refusal);
     }
 
     private CompletableFuture<List<Verdict>> resolveApplied(List<PendingEntry> entries) {
@@ -123,7 +114,8 @@ final class RetryResolver {
         long retainedSequence = originals.isEmpty()
                 ? endSequence + 1
                 : originals.getFirst().entry().getFirstAppliedSequence();
-        if (writer == Writer.OTHER_STREAM && client != null && client.replayEndSequence() == null) {
+        boolean isExclusive = client != null && client.replayEndSequence() == null;
+        if (writer == Writer.OTHER_STREAM && isExclusive) {
             return failStream(createCompetitorError(sequence));
         }
         if (sequence < retainedSequence) {
@@ -135,9 +127,14 @@ final class RetryResolver {
                     ? failStream(createContentError(sequence))
                     : failedFuture(refusal);
         }
-        return writer == Writer.THIS_STREAM
-                ? completedFuture(listPositions(originals, sequence, endSequence))
-                : compareContent(entries, originals, endSequence);
+        if (writer == Writer.THIS_STREAM) {
+            return completedFuture(listPositions(originals, sequence, endSequence));
+        }
+        // Equal content identifies a transaction only if its client may repeat those of other streams.
+        return compareContent(entries, originals, endSequence)
+                .thenApply(verdicts -> isExclusive && verdicts.getFirst() instanceof Applied
+                        ? List.of(new Failed(new UnknownWriterException(producerId, sequence)))
+                        : verdicts);
     }
 
     private Writer getWriter(long sequence) {
@@ -159,6 +156,9 @@ final class RetryResolver {
             }
             if (writer == Writer.OTHER_STREAM) {
                 return new Failed(createCompetitorError(sequence));
+            }
+            if (client.replayEndSequence() == null) {
+                return new Failed(new UnknownWriterException(producerId, sequence));
             }
         }
         return new Failed(LockstepException.format(

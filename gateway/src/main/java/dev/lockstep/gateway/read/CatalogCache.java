@@ -10,6 +10,7 @@ import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Scheduler;
 import java.util.Map;
@@ -22,9 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest catalog that this gateway knows, and its predecessors back to the published timestamp. Confined to the event loop,
- * except for {@link #getCatalog} and {@link #getLease}.
+ * except for {@link #getCatalog}, {@link #getLease}, {@link #getAgeMillis} and {@link #awaitRecentCatalog}.
  */
 public final class CatalogCache {
+    /** How long the catalog authorizes reads without a confirmation. It covers an election of the sequencers. */
+    public static final long MAX_AGE_MILLIS = 5000;
+
     private static final int MAX_VERSION_COUNT = 256;
 
     private final NavigableMap<Long, Catalog> catalogsByTimestamp = new TreeMap<>(Map.of(0L, Catalog.EMPTY));
@@ -32,9 +36,12 @@ public final class CatalogCache {
     private final Executor decoder;
     private final Consumer<Catalog> listener;
     private final Scheduler scheduler;
+    private final Clock clock;
     private final CatalogLease lease;
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable CompletableFuture<Void> load;
+    private volatile long confirmationMillis;
+    private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
 
     /** Passes each newer catalog to listener before any other thread can see it. */
     public CatalogCache(Environment environment, SequencerClient sequencer, Consumer<Catalog> listener) {
@@ -42,6 +49,8 @@ public final class CatalogCache {
         this.scheduler = environment.getScheduler();
         this.decoder = environment.createComputeExecutor("catalog");
         this.listener = listener;
+        this.clock = environment.getClock();
+        this.confirmationMillis = clock.getMonotonicMillis();
         this.lease = new CatalogLease(
                 environment, () -> EventLoopCalls.callOnEventLoop(environment, this::acquireStrictSnapshot));
     }
@@ -52,6 +61,19 @@ public final class CatalogCache {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Returns the time since the catalog was last known to be the newest. */
+    public long getAgeMillis() {
+        return clock.getMonotonicMillis() - confirmationMillis;
+    }
+
+    /** Completes once the catalog's age is at most {@link #MAX_AGE_MILLIS}, however long that takes. */
+    public CompletableFuture<Void> awaitRecentCatalog() {
+        CompletableFuture<Void> confirmation = nextConfirmation;
+        return getAgeMillis() <= MAX_AGE_MILLIS
+                ? CompletableFuture.completedFuture(null)
+                : confirmation.thenCompose(_ -> awaitRecentCatalog());
     }
 
     /** Returns the catalog of the published timestamp, or throws STALENESS_EXCEEDED if only later ones are known. */
@@ -91,11 +113,22 @@ public final class CatalogCache {
 
     /** Returns a strict timestamp with its catalog. A catalog that was committed meanwhile advances the timestamp. */
     public CompletableFuture<Snapshot> acquireStrictSnapshot() {
+        long startMillis = clock.getMonotonicMillis();
         return sequencer
                 .getStrictTimestamp()
-                .thenCompose(strict -> loadVersion(strict.catalogVersion())
-                        .thenApply(_ ->
-                                new Snapshot(Math.max(strict.timestamp(), catalogsByTimestamp.lastKey()), catalog)));
+                .thenCompose(strict -> loadVersion(strict.catalogVersion()).thenApply(_ -> {
+                    recordConfirmation(startMillis);
+                    return new Snapshot(Math.max(strict.timestamp(), catalogsByTimestamp.lastKey()), catalog);
+                }));
+    }
+
+    private void recordConfirmation(long startMillis) {
+        if (startMillis > confirmationMillis) {
+            confirmationMillis = startMillis;
+            CompletableFuture<Void> confirmation = nextConfirmation;
+            nextConfirmation = new CompletableFuture<>();
+            confirmation.complete(null);
+        }
     }
 
     /** Commits a catalog, with writes unless that is null. Returns the timestamp, or fails with CATALOG_CONFLICT. */

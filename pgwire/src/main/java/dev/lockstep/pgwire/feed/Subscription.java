@@ -114,6 +114,7 @@ public final class Subscription implements RowCursor {
     private FeedEvent takeEvent() {
         rows.clear();
         pool.sweep();
+        session.awaitRecentCatalog();
         FeedEvent event = events.takeEvent(session.getWaiter());
         session.observeTimestamp(event.timestamp());
         return event;

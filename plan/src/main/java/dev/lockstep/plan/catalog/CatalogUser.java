@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param superuser whether the user holds every grant and manages users, sources and sinks
  * @param nonce a random value that distinguishes the user from earlier users of the same name; {@link #NO_NONCE} for a
  *     cluster's first user and for those that were stored before catalog format 4
+ * @param passwordNonce a random value that is drawn whenever the password is set, or {@link #NO_NONCE}. Tokens depend on
+ *     it, so that setting an earlier verifier again does not make them valid.
  */
 public record CatalogUser(
         String name,
@@ -20,7 +22,8 @@ public record CatalogUser(
         boolean superuser,
         List<Grant> grants,
         List<RevokedToken> revokedTokens,
-        long nonce) {
+        long nonce,
+        long passwordNonce) {
     public static final long NO_NONCE = 0;
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -29,16 +32,29 @@ public record CatalogUser(
     public record RevokedToken(long signaturePrefix, long expiryMillis) {}
 
     public CatalogUser(String name, @Nullable ScramVerifier verifier, boolean superuser, List<Grant> grants) {
-        this(name, verifier, superuser, grants, List.of(), NO_NONCE);
+        this(name, verifier, superuser, grants, List.of(), NO_NONCE, NO_NONCE);
     }
 
     /** Returns a user with a new nonce, and without a password or grants. */
     public static CatalogUser createWithNonce(String name) {
-        return new CatalogUser(name, null, false, List.of(), List.of(), RANDOM.nextLong(NO_NONCE + 1, Long.MAX_VALUE));
+        return new CatalogUser(name, null, false, List.of(), List.of(), drawNonce(), NO_NONCE);
+    }
+
+    private static long drawNonce() {
+        return RANDOM.nextLong(NO_NONCE + 1, Long.MAX_VALUE);
+    }
+
+    /** Returns this user with a password, which revokes all its tokens. */
+    public CatalogUser withVerifier(ScramVerifier newVerifier) {
+        return new CatalogUser(name, newVerifier, superuser, grants, List.of(), nonce, drawNonce());
+    }
+
+    public CatalogUser withSuperuser(boolean isSuperuser) {
+        return new CatalogUser(name, verifier, isSuperuser, grants, revokedTokens, nonce, passwordNonce);
     }
 
     public CatalogUser withRevokedTokens(List<RevokedToken> tokens) {
-        return new CatalogUser(name, verifier, superuser, grants, tokens, nonce);
+        return new CatalogUser(name, verifier, superuser, grants, tokens, nonce, passwordNonce);
     }
 
     public boolean hasGrant(Grant required) {
@@ -46,7 +62,7 @@ public record CatalogUser(
     }
 
     public CatalogUser withGrants(List<Grant> newGrants) {
-        return new CatalogUser(name, verifier, superuser, newGrants, revokedTokens, nonce);
+        return new CatalogUser(name, verifier, superuser, newGrants, revokedTokens, nonce, passwordNonce);
     }
 
     void writeTo(ByteWriter writer) {
@@ -57,7 +73,8 @@ public record CatalogUser(
                 .writeList(
                         revokedTokens,
                         (token, _) -> writer.writeLong(token.signaturePrefix).writeVarint(token.expiryMillis))
-                .writeLong(nonce);
+                .writeLong(nonce)
+                .writeLong(passwordNonce);
     }
 
     static CatalogUser readFrom(ByteReader reader, int formatVersion) {
@@ -69,6 +86,7 @@ public record CatalogUser(
                 formatVersion < 3
                         ? List.of()
                         : reader.readList(_ -> new RevokedToken(reader.readLong(), reader.readVarint())),
+                formatVersion < 4 ? NO_NONCE : reader.readLong(),
                 formatVersion < 4 ? NO_NONCE : reader.readLong());
     }
 }

@@ -14,7 +14,6 @@ import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
-import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.MessageType;
@@ -142,8 +141,6 @@ public final class SequencerProtocol {
             RpcType.of(209, Lane.LIVE, Empty.class, ClusterStatus.class);
     public static final RpcType<Address, Empty> RETIRE_NODE = RpcType.of(211, Lane.LIVE, Address.class, Empty.class);
     public static final RpcType<Address, Empty> DRAIN_LOG_NODE = RpcType.of(210, Lane.LIVE, Address.class, Empty.class);
-    public static final RpcType<Command.FenceStream, CommandResponse> FENCE_STREAM =
-            RpcType.of(230, Lane.LIVE, Command.FenceStream.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =

@@ -40,7 +40,7 @@ public sealed interface Command {
     @Tag(40)
     record UpdateNodes(List<KnownNode> changed, List<Address> removed) implements Command {}
 
-    /** Refuses all further entries of a stream, unless its producer has applied {@code sequence}. */
+    /** Refuses all further entries of a stream, unless its producer has applied {@code sequence}. Only older logs have it. */
     @Tag(20)
     record FenceStream(String producer, long streamId, long sequence) implements Command {}
 

@@ -104,7 +104,7 @@ public final class ClientWorkload implements Workload {
                 && (!isRunning || simulation.getRandom().nextInt(6) == 0)) {
             engine.pickGateway()
                     .getIngest()
-                    .getLastSequence(ProducerIds.qualify(LedgerSchema.USER_NAME, producerId))
+                    .getLastSequence(ProducerIds.qualify(LedgerSchema.USER, producerId))
                     .thenAccept(lastSequence ->
                             simulation.schedule(Duration.ZERO, () -> startProducer(producerId, lastSequence)));
         }

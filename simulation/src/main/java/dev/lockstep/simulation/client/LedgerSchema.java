@@ -3,6 +3,7 @@ package dev.lockstep.simulation.client;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.simulation.engine.SchemaChanger;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
@@ -12,6 +13,9 @@ import java.util.function.Supplier;
 /** Creates the ledger, and then keeps dropping, recreating, revoking and granting a second table. */
 final class LedgerSchema {
     static final String USER_NAME = "writer";
+    /** CREATE USER would draw a nonce, which the seed does not determine. */
+    static final CatalogUser USER = new CatalogUser(USER_NAME, null, false, List.of());
+
     static final String VIEW_NAME = "ledger_rows";
 
     private static final String COLUMNS = " (producer_id text, sequence bigint, author bigint)";
@@ -44,9 +48,15 @@ final class LedgerSchema {
         Gateway gateway = gateways.get();
         Catalog catalog = gateway.getCachedCatalog();
         if (catalog.getVersion() > 0) {
-            SchemaChanger.runStatements(simulation, gateway, catalog, chooseStatements(catalog));
+            SchemaChanger.runStatements(simulation, gateway, addUser(catalog), chooseStatements(catalog));
         }
         simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(2_000)), this::start);
+    }
+
+    private static Catalog addUser(Catalog catalog) {
+        return catalog.findUser(USER_NAME) != null
+                ? catalog
+                : catalog.buildNextVersion().putUser(USER).build().withVersion(catalog.getVersion());
     }
 
     private List<String> chooseStatements(Catalog catalog) {
@@ -54,7 +64,6 @@ final class LedgerSchema {
             return List.of(
                     "CREATE TABLE ledger" + COLUMNS,
                     "CREATE MATERIALIZED VIEW %s AS SELECT * FROM ledger".formatted(VIEW_NAME),
-                    "CREATE USER " + USER_NAME,
                     CREATE,
                     GRANT);
         }

@@ -11,6 +11,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.binary.ProducerSession;
 import dev.lockstep.gateway.ingest.ProducerIds;
+import dev.lockstep.query.Login;
 import dev.lockstep.transport.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,14 +110,14 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
     void serveRequest(Link connection, Message request) {
         if (request instanceof Message.GetProducer get) {
             connection.runWhenDone(
-                    connection
-                            .gateway
-                            .getIngest()
-                            .getLastSequence(ProducerIds.qualify(LedgerSchema.USER_NAME, producerId)),
+                    connection.gateway.getIngest().getLastSequence(ProducerIds.qualify(LedgerSchema.USER, producerId)),
                     sequence -> connection.sendMessage(new Message.ProducerState(get.requestId(), sequence)));
         } else {
-            ProducerSession session = new ProducerSession(
-                    connection.gateway, LedgerSchema.USER_NAME, (Message.OpenProducer) request, connection);
+            Login login = new Login(
+                    LedgerSchema.USER_NAME,
+                    connection.gateway.getCachedCatalog().getVersion());
+            ProducerSession session =
+                    new ProducerSession(connection.gateway, login, (Message.OpenProducer) request, connection);
             connection.requestHandler = session::handleMessage;
             connection.closeHandler = session::close;
         }

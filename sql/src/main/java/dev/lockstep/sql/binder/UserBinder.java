@@ -57,15 +57,10 @@ final class UserBinder {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "password must not be empty");
         }
         CatalogUser user = define.isNew() ? CatalogUser.createWithNonce(define.name()) : getUser(define.name());
-        ScramVerifier verifier =
-                define.password() == null ? user.verifier() : ScramVerifier.fromPassword(define.password());
-        next.putUser(new CatalogUser(
-                user.name(),
-                verifier,
-                Objects.requireNonNullElse(define.superuser(), user.superuser()),
-                user.grants(),
-                define.password() == null ? user.revokedTokens() : List.of(),
-                user.nonce()));
+        if (define.password() != null) {
+            user = user.withVerifier(ScramVerifier.fromPassword(define.password()));
+        }
+        next.putUser(user.withSuperuser(Objects.requireNonNullElse(define.superuser(), user.superuser())));
         return define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
     }
 

@@ -1,0 +1,71 @@
+package dev.lockstep.gateway.http;
+
+import com.google.common.base.Suppliers;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Finds out whether the client of a request still awaits its reply. A client that has given up may have got a refusal for
+ * its retry on another gateway, which the abandoned copy must not contradict after, say, a GRANT.
+ *
+ * <p>A closed connection looks like one whose client has only ended its input, until a write provokes a reset.
+ */
+final class ClientProbe {
+    /** Above the round-trip time to a client, so that the reset after the first write fails the second. */
+    private static final long WRITE_INTERVAL_MILLIS = 250;
+
+    private static final CompletableFuture<Void> CONNECTED = CompletableFuture.completedFuture(null);
+
+    private final HttpExchange exchange;
+    private final Supplier<CompletableFuture<Void>> probe = Suppliers.memoize(this::startProbe);
+
+    ClientProbe(HttpExchange exchange) {
+        this.exchange = exchange;
+    }
+
+    /** Returns a future that fails if the client is gone. At least one reply line must follow. Thread-safe. */
+    CompletableFuture<Void> checkConnected() {
+        if (!exchange.channel.isActive()) {
+            return CompletableFuture.failedFuture(createDisconnectError());
+        }
+        return exchange.inbox.hasInputEnded() ? probe.get() : CONNECTED;
+    }
+
+    private CompletableFuture<Void> startProbe() {
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
+        exchange.channel.eventLoop().execute(this::writePadding);
+        exchange.channel
+                .eventLoop()
+                .schedule(
+                        () -> writePadding().addListener(written -> {
+                            if (written.isSuccess()) {
+                                outcome.complete(null);
+                            } else {
+                                outcome.completeExceptionally(createDisconnectError());
+                            }
+                        }),
+                        WRITE_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+        return outcome;
+    }
+
+    /** Writes what a client ignores: an interim response, or a blank before the next line. HTTP/1.0 has no interim ones. */
+    private ChannelFuture writePadding() {
+        if (exchange.isResponseStarted()) {
+            return exchange.channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {' '}));
+        }
+        return exchange.request.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                ? exchange.sendInterimResponse()
+                : exchange.channel.newSucceededFuture();
+    }
+
+    private static LockstepException createDisconnectError() {
+        return new LockstepException(ErrorCode.UNAVAILABLE, "the client has closed the connection");
+    }
+}

@@ -1,0 +1,121 @@
+package dev.lockstep.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.gateway.ingest.IngestMemory;
+import dev.lockstep.testing.KnownBug;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What an HTTP producer is told stays true when its requests are delayed, pipelined or sent in pieces. */
+@Timeout(120)
+class HttpProducerTest {
+    private static final String CLOSE_HEADER = "connection: close";
+
+    private final TestCluster cluster = TestCluster.getShared();
+    private final TestHttpClient http = cluster.createHttpClient(0);
+    private final String table = cluster.createAccounts();
+
+    private String createLine(int id) {
+        return "{'changes':[{'op':'insert','table':'%s','row':{'id':%d,'balance':1}}]}\n".formatted(table, id);
+    }
+
+    private String createPath(long sequence) {
+        return "/v1/transactions?producer=%s&sequence=%d".formatted(table, sequence);
+    }
+
+    private List<Object> readIds() {
+        return cluster.administrator.query("SELECT id FROM %s ORDER BY 1".formatted(table)).toList().stream()
+                .map(List::getFirst)
+                .toList();
+    }
+
+    @Test
+    void savesCompleteLinesWhileTheInputEndsInsideALine() throws IOException {
+        try (HttpSocket upload = new HttpSocket(http)) {
+            upload.sendHead("/v1/transactions", 1000);
+            upload.sendText(createLine(1) + "{'changes':[");
+
+            upload.readUntil("timestamp");
+        }
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void appliesNoPipelinedRequestAfterARefusedOne() throws IOException {
+        http.post(createPath(1), createLine(1));
+        try (HttpSocket connection = new HttpSocket(http)) {
+            connection.sendRequest(createPath(1), createLine(2));
+            connection.sendRequest(createPath(2), createLine(3), CLOSE_HEADER);
+
+            assertThat(connection.readRemaining()).contains("sequence_conflict").doesNotContain("timestamp");
+        }
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void appliesNoPipelinedRequestAfterOneWhoseLaterLineIsRefused() throws IOException {
+        http.post(createPath(1), createLine(1) + createLine(2));
+        try (HttpSocket connection = new HttpSocket(http)) {
+            connection.sendRequest(createPath(1), createLine(1) + createLine(3));
+            connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
+
+            assertThat(connection.readRemaining())
+                    .containsSubsequence("timestamp", "sequence_conflict", "sequence_gap");
+        }
+        assertThat(readIds()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void answersAProducerThatHasEndedItsInput() throws IOException {
+        try (HttpSocket connection = new HttpSocket(http)) {
+            connection.sendRequest(createPath(1), createLine(1));
+            connection.endOutput();
+
+            assertThat(connection.readRemaining()).contains("timestamp");
+        }
+    }
+
+    @Test
+    void doesNotApplyARequestWhoseClientHasClosedTheConnection() throws IOException {
+        IngestMemory memory = cluster.gateways.getFirst().getIngest().getMemory();
+        String line = createLine(1);
+        try (MemoryAccount.Reservation otherUploads = memory.openReservation()) {
+            // The upload waits for the growth permit, as it would wait in a paused gateway, until its client has left.
+            IngestMemory.UserShare share = memory.getUserShare(Gateway.SUPERUSER_NAME);
+            otherUploads.setSizeBytes(memory.getLimitBytes() / 2 + 1);
+            assertThat(share.acquireGrowthPermit()).isTrue();
+            try (HttpSocket abandoned = new HttpSocket(http)) {
+                abandoned.sendRequest(createPath(1), " ".repeat(100_000) + line);
+                TestCluster.waitUntil(share::hasWaitingUpload);
+            } finally {
+                // The gateway has one I/O thread, so it has seen the close when it answers a later request.
+                http.get("/health");
+                share.releaseGrowthPermit();
+            }
+        }
+        TestCluster.waitUntil(() -> memory.getUsedBytes() == 0);
+
+        assertThat(http.post(createPath(1), createLine(2)).status()).isEqualTo(200);
+        assertThat(readIds()).containsExactly(2L);
+    }
+
+    @Test
+    @KnownBug(id = "W11", failure = "the refused transaction is applied")
+    void doesNotApplyADelayedCopyOfARefusedRetry() throws IOException {
+        cluster.administrator.execute("CREATE USER %s PASSWORD 'secret'".formatted(table));
+        TestHttpClient producer = http.withUser(table, "secret");
+        // The first attempt is delayed by a proxy that keeps its own connection to the gateway open.
+        try (HttpSocket delayed = new HttpSocket(producer)) {
+            assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
+            cluster.administrator.execute("GRANT WRITE ON %1$s TO %1$s".formatted(table));
+
+            delayed.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            delayed.readRemaining();
+        }
+        assertThat(readIds()).as("the refused transaction is applied").isEmpty();
+    }
+}
