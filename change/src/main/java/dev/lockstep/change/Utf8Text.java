@@ -23,7 +23,7 @@ public final class Utf8Text {
 
     static void checkEncodable(Supplier<String> description, String text) {
         try {
-            Utf8.encodedLength(text);
+            int _ = Utf8.encodedLength(text);
         } catch (IllegalArgumentException cause) {
             throw new LockstepException(
                     ErrorCode.INVALID_TEXT_REPRESENTATION,

@@ -23,9 +23,11 @@ final class ClientProbe {
     private static final CompletableFuture<Void> CONNECTED = CompletableFuture.completedFuture(null);
 
     private final HttpExchange exchange;
+    private final TransactionReply reply;
     private final Supplier<CompletableFuture<Void>> probe = Suppliers.memoize(this::startProbe);
 
-    ClientProbe(HttpExchange exchange) {
+    ClientProbe(HttpExchange exchange, TransactionReply reply) {
+        this.reply = reply;
         this.exchange = exchange;
     }
 
@@ -57,6 +59,9 @@ final class ClientProbe {
 
     /** Writes what a client ignores: an interim response, or a blank before the next line. HTTP/1.0 has no interim ones. */
     private ChannelFuture writePadding() {
+        if (reply.hasEnded()) {
+            return exchange.channel.newFailedFuture(createDisconnectError());
+        }
         if (exchange.isResponseStarted()) {
             return exchange.channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {' '}));
         }

@@ -53,7 +53,7 @@ record TransactionEndpoint(Gateway gateway) {
                 reply.awaitCompletion();
                 return;
             }
-            stream.setSubmissionGate(new ClientProbe(exchange)::checkConnected);
+            stream.setSubmissionGate(new ClientProbe(exchange, reply)::checkConnected);
             Map<String, Long> failedSequences = ProducerRequests.getFailedSequences(exchange);
             Long failedSequence = failedSequences.remove(producerId);
             if (failedSequence != null && failedSequence < firstSequence) {

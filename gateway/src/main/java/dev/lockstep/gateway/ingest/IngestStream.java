@@ -355,6 +355,7 @@ public final class IngestStream {
                     advance();
                 },
                 failure -> {
+                    isAwaitingGate = false;
                     entry.refuse(createUnknownOutcome(LockstepException.from(failure)));
                     advance();
                 });
