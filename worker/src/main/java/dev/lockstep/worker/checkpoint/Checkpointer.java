@@ -3,7 +3,6 @@ package dev.lockstep.worker.checkpoint;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.CheckpointReport;
@@ -99,19 +98,18 @@ public final class Checkpointer implements AutoCloseable {
             List<BlobId> referenced = new ArrayList<>(history.getBlobs());
             shardManifests.values().stream()
                     .flatMap(manifest -> manifest.getParts().stream())
-                    .forEach(part -> referenced.add(GroupManifest.LOCATOR_CODEC.decode(part.locator())));
+                    .forEach(part -> referenced.addAll(GroupManifest.decodeLocator(part.locator())));
             List<byte[]> encoded = shardManifests.values().stream()
                     .map(CheckpointManifest::encode)
                     .toList();
-            GroupManifest manifest = new GroupManifest(GroupManifest.FORMAT_VERSION, encoded, history, 0);
-            access.writeUntilDone(GroupManifest.CODEC.encode(manifest), BlobKind.CHECKPOINT, blob -> {
-                referenced.add(blob);
+            GroupManifest.writeManifest(access, encoded, history, manifestBlobs -> {
+                referenced.addAll(manifestBlobs);
                 reportCheckpoint(new CheckpointReport(
                         source.generation,
                         source.groupIndex,
                         timestamp,
                         attemptBaseTimestamp,
-                        blob,
+                        manifestBlobs.getLast(),
                         referenced,
                         checksum,
                         loggedFailureId));
@@ -182,10 +180,9 @@ public final class Checkpointer implements AutoCloseable {
         }
         requestedBaseTimestamp = timestamp;
         environment.whenComplete(
-                blobs.read(checkpoint.manifests().get(source.groupIndex)),
-                bytes -> {
+                GroupManifest.readManifest(blobs, checkpoint.manifests().get(source.groupIndex)),
+                manifest -> {
                     if (timestamp > baseTimestamp) {
-                        GroupManifest manifest = GroupManifest.CODEC.decode(bytes);
                         setBase(
                                 timestamp,
                                 GroupManifest.decodeShardManifests(List.of(manifest)),

@@ -2,17 +2,25 @@ package dev.lockstep.worker.checkpoint;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.rpc.RecordCodec;
 import dev.lockstep.transport.rpc.StoredCodec;
+import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -20,17 +28,63 @@ import java.util.stream.IntStream;
 /**
  * One group's share of a checkpoint, stored as a blob, which the blob store checksums.
  *
- * @param shardManifests an encoded {@link CheckpointManifest} for each shard, whose part locators are blob ids
+ * @param shardManifests an encoded {@link CheckpointManifest} for each shard, whose part locators are the concatenated ids of
+ *     the part's blobs
  * @param reserved 0; release 0.1.0 stored the timestamp of the last catalog change
+ * @param pieces if the manifest is too large for one blob, the blobs that hold it; this one then has nothing else
  */
-public record GroupManifest(int formatVersion, List<byte[]> shardManifests, HistoryManifest history, long reserved) {
-    static final int FORMAT_VERSION = 1;
-    static final StoredCodec<GroupManifest> CODEC = StoredCodec.of(GroupManifest.class);
-    static final RecordCodec<BlobId> LOCATOR_CODEC = RecordCodec.of(BlobId.class);
+public record GroupManifest(
+        int formatVersion,
+        List<byte[]> shardManifests,
+        HistoryManifest history,
+        long reserved,
+        @Tag(5) List<BlobId> pieces) {
+    private static final int FORMAT_VERSION = 1;
+    private static final StoredCodec<GroupManifest> CODEC = StoredCodec.of(GroupManifest.class);
+    private static final RecordCodec<BlobId> BLOB_ID_CODEC = RecordCodec.of(BlobId.class);
+    private static final int BLOB_ID_BYTES = 2 * Long.BYTES;
 
     public GroupManifest {
         checkArgument(
                 formatVersion == FORMAT_VERSION, "group manifest formatVersion=%s is not supported", formatVersion);
+    }
+
+    /** Writes a manifest, and passes on its blobs. The last of them is the one that {@link #readManifest} takes. */
+    static void writeManifest(
+            BlobAccess blobs, List<byte[]> shardManifests, HistoryManifest history, Consumer<List<BlobId>> receiver) {
+        byte[] bytes = CODEC.encode(new GroupManifest(FORMAT_VERSION, shardManifests, history, 0, List.of()));
+        blobs.writePieces(bytes, BlobKind.CHECKPOINT, pieces -> {
+            if (pieces.size() == 1) {
+                receiver.accept(pieces);
+                return;
+            }
+            HistoryManifest noHistory = new HistoryManifest(0, List.of(), List.of());
+            blobs.writePieces(
+                    CODEC.encode(new GroupManifest(FORMAT_VERSION, List.of(), noHistory, 0, pieces)),
+                    BlobKind.CHECKPOINT,
+                    root -> receiver.accept(ImmutableList.copyOf(Iterables.concat(pieces, root))));
+        });
+    }
+
+    /** Makes one attempt to read a manifest. */
+    static CompletableFuture<GroupManifest> readManifest(BlobAccess blobs, BlobId blob) {
+        return blobs.read(blob)
+                .thenApply(CODEC::decode)
+                .thenCompose(root -> root.pieces.isEmpty()
+                        ? CompletableFuture.completedFuture(root)
+                        : blobs.readPieces(root.pieces).thenApply(CODEC::decode));
+    }
+
+    static byte[] encodeLocator(List<BlobId> partBlobs) {
+        return Bytes.concat(partBlobs.stream().map(BLOB_ID_CODEC::encode).toArray(byte[][]::new));
+    }
+
+    static List<BlobId> decodeLocator(byte[] locator) {
+        List<BlobId> partBlobs = new ArrayList<>();
+        for (int offset = 0; offset < locator.length; offset += BLOB_ID_BYTES) {
+            partBlobs.add(BLOB_ID_CODEC.decode(Arrays.copyOfRange(locator, offset, offset + BLOB_ID_BYTES)));
+        }
+        return partBlobs;
     }
 
     /** Reads the manifests of the groups of {@code checkpoint} that {@code isNeeded} accepts, by group index. */
@@ -47,8 +101,8 @@ public record GroupManifest(int formatVersion, List<byte[]> shardManifests, Hist
             receiver.accept(manifests);
         }
         for (int group : groups) {
-            blobs.readUntilDone(checkpoint.manifests().get(group), bytes -> {
-                manifests.put(group, CODEC.decode(bytes));
+            blobs.readUntilDone(() -> readManifest(blobs, checkpoint.manifests().get(group)), manifest -> {
+                manifests.put(group, manifest);
                 if (manifests.size() == groups.length) {
                     receiver.accept(manifests);
                 }

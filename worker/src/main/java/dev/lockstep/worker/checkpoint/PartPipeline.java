@@ -54,8 +54,8 @@ public final class PartPipeline {
         }
         while (requestedCount < Math.min(parts.size(), loadedCount + readAheadCount)) {
             int index = requestedCount++;
-            BlobId blob = GroupManifest.LOCATOR_CODEC.decode(parts.get(index).locator());
-            blobs.readUntilDone(blob, bytes -> submitParts(index, bytes));
+            List<BlobId> pieces = GroupManifest.decodeLocator(parts.get(index).locator());
+            blobs.readUntilDone(() -> blobs.readPieces(pieces), bytes -> submitParts(index, bytes));
         }
     }
 

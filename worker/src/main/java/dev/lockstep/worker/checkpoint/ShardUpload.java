@@ -122,8 +122,8 @@ final class ShardUpload {
                     * 1_000_000_000L
                     / schedule.getBytesPerSecond(environment.getClock().getNanos() - blobs.getWriteStartNanos());
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
-            blobs.writeUntilDone(part, BlobKind.CHECKPOINT, blob -> {
-                locators.put(index, GroupManifest.LOCATOR_CODEC.encode(blob));
+            blobs.writePieces(part, BlobKind.CHECKPOINT, pieces -> {
+                locators.put(index, GroupManifest.encodeLocator(pieces));
                 scheduleTask();
             });
         }

@@ -134,7 +134,9 @@ public final class FeedHistory {
         chunks.removeIf(chunk -> chunk.throughTimestamp() <= timestamp);
         for (HistoryManifest manifest : manifests) {
             startTimestamp = Math.max(startTimestamp, manifest.startTimestamp());
-            manifest.chunks().forEach(chunk -> chunks.add(HistoryChunk.restore(chunk, checkpointServiceMillis)));
+            manifest.resolveViewSets()
+                    .chunks()
+                    .forEach(chunk -> chunks.add(HistoryChunk.restore(chunk, checkpointServiceMillis)));
         }
         chunks.sort(Comparator.comparingLong(HistoryChunk::throughTimestamp));
         completedTimestamp = Math.max(completedTimestamp, timestamp);
@@ -253,7 +255,7 @@ public final class FeedHistory {
                 stored.add(description);
             }
         }
-        return new HistoryManifest(manifestStart, stored);
+        return new HistoryManifest(manifestStart, stored, List.of()).shareViewSets();
     }
 
     /** Uploads the oldest unsaved section if one is due, and notifies the waiter once its chunks are saved. */

@@ -1,15 +1,21 @@
 package dev.lockstep.worker.history;
 
 import dev.lockstep.log.BlobId;
+import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.output.ViewSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * The durable feed history of one group, as listed in a checkpoint.
  *
  * @param startTimestamp cursors below it have expired for all views
+ * @param viewSets empty, except in the result of {@link #shareViewSets}
  */
-public record HistoryManifest(long startTimestamp, List<Chunk> chunks) {
+public record HistoryManifest(
+        long startTimestamp, List<Chunk> chunks, @Tag(3) List<ViewSet> viewSets) {
     /**
      * The timestamps after {@code afterTimestamp} and up to {@code throughTimestamp}.
      *
@@ -26,8 +32,47 @@ public record HistoryManifest(long startTimestamp, List<Chunk> chunks) {
             int viewIdLimit,
             List<Section> sections) {}
 
-    /** Views that expire together. The bytes are split over {@code blobs}, of which an expired section has none. */
-    public record Section(ViewSet views, int headerBytes, List<BlobId> blobs) {}
+    /**
+     * Views that expire together. The bytes are split over {@code blobs}, of which an expired section has none.
+     *
+     * @param viewSetNumber 0, or the position from 1 of the manifest's view set that stands for {@code views}
+     */
+    public record Section(
+            ViewSet views,
+            int headerBytes,
+            List<BlobId> blobs,
+            @Tag(4) int viewSetNumber) {}
+
+    /** Returns the form to store, which has each distinct view set once instead of in every chunk. */
+    public HistoryManifest shareViewSets() {
+        Map<ViewSet, Integer> numbers = new LinkedHashMap<>();
+        List<Chunk> shared = mapSections(section -> new Section(
+                ViewSet.EMPTY,
+                section.headerBytes,
+                section.blobs,
+                numbers.computeIfAbsent(section.views, _ -> numbers.size() + 1)));
+        return new HistoryManifest(startTimestamp, shared, List.copyOf(numbers.keySet()));
+    }
+
+    /** Reverses {@link #shareViewSets}. */
+    public HistoryManifest resolveViewSets() {
+        List<Chunk> resolved = mapSections(section -> section.viewSetNumber == 0
+                ? section
+                : new Section(viewSets.get(section.viewSetNumber - 1), section.headerBytes, section.blobs, 0));
+        return new HistoryManifest(startTimestamp, resolved, List.of());
+    }
+
+    private List<Chunk> mapSections(UnaryOperator<Section> mapper) {
+        return chunks.stream()
+                .map(chunk -> new Chunk(
+                        chunk.afterTimestamp,
+                        chunk.throughTimestamp,
+                        chunk.durationMillis,
+                        chunk.ageMillis,
+                        chunk.viewIdLimit,
+                        chunk.sections.stream().map(mapper).toList()))
+                .toList();
+    }
 
     public List<BlobId> getBlobs() {
         return chunks.stream()

@@ -13,14 +13,13 @@ import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one {@link SectionCodec section}: in memory until they are uploaded, and in the blob store afterward. */
 final class HistorySection {
-    private static final int BLOB_BYTES = 8 << 20;
+    private static final int BLOB_BYTES = BlobAccess.PIECE_BYTES;
 
     private final ViewSet views;
     private final int headerBytes;
@@ -60,26 +59,16 @@ final class HistorySection {
     /** Describes an uploaded section, as expired unless {@code isNeeded}. */
     HistoryManifest.Section describe(boolean isNeeded) {
         checkState(bytes == null, "the section has not been uploaded");
-        return new HistoryManifest.Section(views, headerBytes, isNeeded ? blobs : List.of());
+        return new HistoryManifest.Section(views, headerBytes, isNeeded ? blobs : List.of(), 0);
     }
 
-    /** Uploads one blob after the other, frees the memory and runs {@code listener}. Call it once. */
+    /** Uploads the bytes, frees the memory and runs {@code listener}. Call it once. */
     void upload(BlobAccess access, Runnable listener) {
-        byte[] source = requireNonNull(bytes);
-        long offset = (long) blobs.size() * BLOB_BYTES;
-        if (offset >= source.length) {
+        access.writePieces(requireNonNull(bytes), BlobKind.HISTORY, pieces -> {
+            blobs.addAll(pieces);
             bytes = null;
             listener.run();
-            return;
-        }
-        int end = (int) Math.min(source.length, offset + BLOB_BYTES);
-        access.writeUntilDone(
-                source.length <= BLOB_BYTES ? source : Arrays.copyOfRange(source, (int) offset, end),
-                BlobKind.HISTORY,
-                blob -> {
-                    blobs.add(blob);
-                    upload(access, listener);
-                });
+        });
     }
 
     CompletableFuture<ByteReader> readHeader(BlobAccess access) {

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.storage;
 
+import com.google.common.primitives.Bytes;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
@@ -7,6 +8,9 @@ import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,6 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /** One replica's access to the blob store. It retries until it is closed, and runs no callback after that. */
 public final class BlobAccess implements AutoCloseable {
+    /** The size of each blob but the last of {@link #writePieces}. Stored offsets depend on it. */
+    public static final int PIECE_BYTES = 8 << 20;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobAccess.class);
     private static final long MIN_RETRY_DELAY_MILLIS = 20;
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
@@ -65,15 +72,44 @@ public final class BlobAccess implements AutoCloseable {
     }
 
     public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
-        new Retry<>(() -> log.read(slice, lane), receiver, true).startAttempt();
+        readUntilDone(() -> log.read(slice, lane), receiver);
     }
 
-    /** Reads a whole blob on the bulk lane. */
-    public void readUntilDone(BlobId blob, Consumer<byte[]> receiver) {
-        new Retry<>(() -> read(blob), receiver, true).startAttempt();
+    /** Repeats {@code read} until it succeeds. */
+    public <T> void readUntilDone(Supplier<CompletableFuture<T>> read, Consumer<T> receiver) {
+        new Retry<>(read, receiver, true).startAttempt();
     }
 
-    public void writeUntilDone(byte[] bytes, BlobKind kind, Consumer<BlobId> receiver) {
+    /** Reads whole blobs once, on the bulk lane, and returns their concatenation. */
+    public CompletableFuture<byte[]> readPieces(List<BlobId> pieces) {
+        List<byte[]> arrays = new ArrayList<>();
+        CompletableFuture<?> progress = CompletableFuture.allOf();
+        for (BlobId piece : pieces) {
+            progress = progress.thenCompose(_ -> read(piece)).thenAccept(arrays::add);
+        }
+        return progress.thenApply(
+                _ -> arrays.size() == 1 ? arrays.getFirst() : Bytes.concat(arrays.toArray(byte[][]::new)));
+    }
+
+    /** Writes bytes of any size as one blob after the other, and passes on their ids. */
+    public void writePieces(byte[] bytes, BlobKind kind, Consumer<List<BlobId>> receiver) {
+        writeNextPiece(bytes, kind, new ArrayList<>(), receiver);
+    }
+
+    private void writeNextPiece(byte[] bytes, BlobKind kind, List<BlobId> pieces, Consumer<List<BlobId>> receiver) {
+        int offset = pieces.size() * PIECE_BYTES;
+        int end = offset + Math.min(bytes.length - offset, PIECE_BYTES);
+        writeUntilDone(bytes.length <= PIECE_BYTES ? bytes : Arrays.copyOfRange(bytes, offset, end), kind, blob -> {
+            pieces.add(blob);
+            if (end == bytes.length) {
+                receiver.accept(pieces);
+            } else {
+                writeNextPiece(bytes, kind, pieces, receiver);
+            }
+        });
+    }
+
+    private void writeUntilDone(byte[] bytes, BlobKind kind, Consumer<BlobId> receiver) {
         Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, kind), receiver, false);
         long delayNanos = writeStartNanos - environment.getClock().getNanos();
         if (delayNanos > 0) {
