@@ -42,7 +42,7 @@ public final class Main {
         System.exit(createCommandLine().execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
+    public static CommandLine createCommandLine() {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpAutoWidth(true)

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine.Model.CommandSpec;
 
 final class CommandLineTest {
@@ -36,6 +38,21 @@ final class CommandLineTest {
     void namesAnUnknownOptionOfTheFile() throws IOException {
         Path file = Files.writeString(directory.resolve("node.properties"), "thread=2\n");
         assertThat(runFailingCommand("node", "--config", file.toString())).contains("Unknown option 'thread'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "thread=1,Unknown option",
+        "threads=many,not an int",
+        "threads=0,must be positive",
+        "log-copies=0,must be positive",
+        "role=log,must differ"
+    })
+    void refusesAnInvalidNodeOptionBeforeItIsRemembered(String option, String message) {
+        assertThat(runFailingCommand(
+                        "cluster", "start", "--data-directory", directory.toString(), "--node-option", option))
+                .contains(message);
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test

@@ -15,6 +15,10 @@ public record LogMember(Address address, String zone, String machine, long incar
         return state == State.ACTIVE;
     }
 
+    public boolean isDraining() {
+        return state == State.DRAINING;
+    }
+
     public LogMember withState(State newState) {
         return new LogMember(address, zone, machine, incarnation, newState);
     }

@@ -19,8 +19,11 @@ public final class LogProtocol {
     /** Asks which of {@code blobs} the node lacks. */
     public record InventoryRequest(List<BlobId> blobs) {}
 
-    /** The live blobs of the request that the node does not store, and the version of its membership view. */
-    public record InventoryResponse(long viewVersion, Set<BlobId> missingBlobs) {}
+    /**
+     * The version of the node's membership view, the live blobs of the request that it does not store, and those whose
+     * copies it has yet to read.
+     */
+    public record InventoryResponse(long viewVersion, Set<BlobId> missingBlobs, Set<BlobId> uncheckedBlobs) {}
 
     public static final RpcType<InventoryRequest, InventoryResponse> INVENTORY =
             RpcType.of(104, Lane.BULK, InventoryRequest.class, InventoryResponse.class);

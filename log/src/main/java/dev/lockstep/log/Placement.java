@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -31,11 +32,12 @@ public final class Placement {
 
     public Placement(LogView view) {
         this.view = view;
-        List<LogMember> active =
-                view.members().stream().filter(LogMember::isActive).toList();
-        this.ownerCount = Math.min(view.copyCount(), active.size());
-        Function<LogMember, String> domain = selectFailureDomain(active);
-        view.members().forEach(member -> failureDomains.put(member.address(), domain.apply(member)));
+        List<LogMember> remaining =
+                view.members().stream().filter(member -> !member.isDraining()).toList();
+        this.ownerCount = (int) Math.min(
+                view.copyCount(), remaining.stream().filter(LogMember::isActive).count());
+        Function<LogMember, String> domain = selectFailureDomain(remaining);
+        remaining.forEach(member -> failureDomains.put(member.address(), domain.apply(member)));
     }
 
     public LogView getView() {
@@ -52,15 +54,23 @@ public final class Placement {
         return getRanking(blob).subList(0, ownerCount);
     }
 
-    /** Returns whether copies on {@code holders} are a majority of the copy count, in independent failure domains. */
+    /**
+     * Returns whether copies on {@code holders} are a majority of the copy count, in independent failure domains. Those on
+     * draining nodes do not count.
+     */
     public boolean isWriteQuorum(Collection<Address> holders) {
-        return holders.stream().map(failureDomains::get).distinct().count() > view.copyCount() / 2;
+        return holders.stream()
+                        .map(failureDomains::get)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count()
+                > view.copyCount() / 2;
     }
 
-    /** Selects the widest kind of domain of which there is one for each copy. */
-    private Function<LogMember, String> selectFailureDomain(List<LogMember> active) {
+    /** Selects the widest kind of domain of which there is one for each copy, whether its members are up or down. */
+    private Function<LogMember, String> selectFailureDomain(List<LogMember> members) {
         return Stream.<Function<LogMember, String>>of(LogMember::zone, LogMember::machine)
-                .filter(domain -> active.stream().map(domain).distinct().count() >= view.copyCount())
+                .filter(domain -> members.stream().map(domain).distinct().count() >= view.copyCount())
                 .findFirst()
                 .orElse(member -> member.address().toString());
     }

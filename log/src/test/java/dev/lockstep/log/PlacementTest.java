@@ -53,6 +53,28 @@ class PlacementTest {
                 .isTrue();
     }
 
+    @Test
+    void countsCopiesInOneZoneOnceWhileAnotherZoneIsDown() {
+        Placement placement = new Placement(new LogView(
+                1,
+                3,
+                List.of(
+                        createMember(0, "a", LogMember.State.ACTIVE),
+                        createMember(1, "a", LogMember.State.ACTIVE),
+                        createMember(2, "b", LogMember.State.ACTIVE),
+                        createMember(3, "c", LogMember.State.DOWN),
+                        createMember(4, "d", LogMember.State.DRAINING))));
+
+        assertThat(placement.isWriteQuorum(List.of(createAddress(0), createAddress(2))))
+                .isTrue();
+        assertThat(List.of(1, 4, 5))
+                .noneMatch(index -> placement.isWriteQuorum(List.of(createAddress(0), createAddress(index))));
+    }
+
+    private static LogMember createMember(int index, String zone, LogMember.State state) {
+        return new LogMember(createAddress(index), zone, "machine-" + index, 0, state);
+    }
+
     private static Placement createPlacement(int memberCount, IntFunction<String> zone, IntFunction<String> machine) {
         return new Placement(new LogView(
                 1,

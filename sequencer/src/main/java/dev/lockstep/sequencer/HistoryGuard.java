@@ -1,6 +1,7 @@
 package dev.lockstep.sequencer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -60,6 +61,7 @@ final class HistoryGuard {
     private final Cancellable timer;
     private final Map<Address, Long> timestampsByNode = new TreeMap<>();
     private final Map<Address, Long> blobUptimesByLogNode = new TreeMap<>();
+    private final Map<Address, Long> firstTimestampsByNode = new TreeMap<>();
     private final SequencedSet<Address> verifiedNodes = new LinkedHashSet<>();
     private State state = State.COLLECTING;
     private long discardAfterTimestamp;
@@ -81,8 +83,11 @@ final class HistoryGuard {
 
     void recordProbe(Address node, LeaderProbe probe) {
         recordTimestamp(node, probe.position().timestamp());
-        if (state == State.COLLECTING && probe.blobUptimeMillis() != null) {
-            blobUptimesByLogNode.put(node, probe.blobUptimeMillis());
+        if (state == State.COLLECTING) {
+            firstTimestampsByNode.put(node, probe.firstTimestamp());
+            if (probe.blobUptimeMillis() != null) {
+                blobUptimesByLogNode.put(node, probe.blobUptimeMillis());
+            }
         }
     }
 
@@ -115,6 +120,10 @@ final class HistoryGuard {
 
     /** Admits a node's requests, or fails with HISTORY_MISMATCH if it has state that the leader's history lacks. */
     CompletableFuture<Void> verifyNode(Leadership leader, Address node, LeaderProbe probe) {
+        if (probe.blobUptimeMillis() != null && isOtherCluster(probe.firstTimestamp())) {
+            verifiedNodes.remove(node);
+            return failedFuture(createClusterMismatch(probe.firstTimestamp(), log.getFirstTimestamp()));
+        }
         CompletableFuture<Boolean> check =
                 isCompatible(probe) ? completedFuture(true) : leader.readLinearizably(() -> isCompatible(probe));
         return check.thenAccept(isCompatible -> {
@@ -135,6 +144,27 @@ final class HistoryGuard {
         });
     }
 
+    static LockstepException createClusterMismatch(long storedFirstTimestamp, long firstTimestamp) {
+        return LockstepException.format(
+                ErrorCode.HISTORY_MISMATCH,
+                "the data directory belongs to cluster-%d, but the sequencers are those of cluster-%d; check this node's and"
+                        + " their data directories",
+                storedFirstTimestamp,
+                firstTimestamp);
+    }
+
+    private boolean isOtherCluster(long firstTimestamp) {
+        return firstTimestamp != 0 && log.getFirstTimestamp() != 0 && firstTimestamp != log.getFirstTimestamp();
+    }
+
+    /** Returns the reports that say something about this log: none of another cluster, nor of a departed log node. */
+    private Map<Address, Long> selectReports(Map<Address, Long> reports) {
+        return Maps.filterKeys(
+                reports,
+                node -> !isOtherCluster(firstTimestampsByNode.getOrDefault(node, 0L))
+                        && !log.getLogView().hasDeparted(node));
+    }
+
     private boolean isCompatible(LeaderProbe probe) {
         return log.getHistory().containsPosition(probe.position(), log.getLatestTimestamp())
                 && (probe.blobUptimeMillis() == null || probe.blobUptimeMillis() <= log.getUptimeMillis());
@@ -153,6 +183,7 @@ final class HistoryGuard {
         timer.cancel();
         timestampsByNode.clear();
         blobUptimesByLogNode.clear();
+        firstTimestampsByNode.clear();
     }
 
     private boolean hasEnoughReports() {
@@ -163,13 +194,18 @@ final class HistoryGuard {
         long waitMillis = environment.getClock().getMonotonicMillis() - startMillis;
         int quorumSize = Math.min(view.copyCount(), view.members().size()) / 2 + 1;
         int intersectingCount = view.members().size() - quorumSize + 1;
+        int reportCount = selectReports(blobUptimesByLogNode).size();
         if (waitMillis < LOG_NODE_TIMEOUT_MILLIS) {
-            return waitMillis >= REPORT_MILLIS && blobUptimesByLogNode.size() >= intersectingCount;
+            return waitMillis >= REPORT_MILLIS && reportCount >= intersectingCount;
         }
-        boolean hasQuorum = blobUptimesByLogNode.size() >= Math.min(quorumSize, intersectingCount);
+        boolean hasQuorum = reportCount >= Math.min(quorumSize, intersectingCount);
         if (!hasQuorum && !hasLoggedWait) {
             hasLoggedWait = true;
-            LOGGER.warn("The sequencers cannot start until logNodeCount={} are running", quorumSize);
+            LOGGER.warn(
+                    "The sequencers cannot start until logNodeCount={} are running; nodes={} belong to another cluster",
+                    quorumSize,
+                    Maps.filterValues(firstTimestampsByNode, this::isOtherCluster)
+                            .keySet());
         }
         return hasQuorum;
     }
@@ -181,10 +217,11 @@ final class HistoryGuard {
         if (latestTimestamp == 0) {
             return new Command.BeginEpoch(epochId, 0);
         }
+        Map<Address, Long> blobUptimes = selectReports(blobUptimesByLogNode);
         Set<Address> newerNodes = Sets.union(
-                Maps.filterValues(timestampsByNode, timestamp -> timestamp > latestTimestamp)
+                Maps.filterValues(selectReports(timestampsByNode), timestamp -> timestamp > latestTimestamp)
                         .keySet(),
-                Maps.filterValues(blobUptimesByLogNode, millis -> millis > log.getUptimeMillis())
+                Maps.filterValues(blobUptimes, millis -> millis > log.getUptimeMillis())
                         .keySet());
         if (!newerNodes.isEmpty() && discardAfterTimestamp != latestTimestamp) {
             LockstepException failure = LockstepException.format(
@@ -196,7 +233,6 @@ final class HistoryGuard {
             environment.halt(failure);
             throw failure;
         }
-        return new Command.BeginEpoch(
-                epochId, blobUptimesByLogNode.values().stream().reduce(0L, Math::max));
+        return new Command.BeginEpoch(epochId, blobUptimes.values().stream().reduce(0L, Math::max));
     }
 }

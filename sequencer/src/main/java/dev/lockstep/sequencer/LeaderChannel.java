@@ -9,6 +9,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -82,6 +83,10 @@ final class LeaderChannel {
     private final Environment environment;
     private final Set<PendingCall<?, ?>> pendingCalls = new LinkedHashSet<>();
     private final Supplier<SequencerProtocol.LeaderProbe> probeFactory;
+
+    /** The seeds that are not known to be the members' own addresses. */
+    private final Set<Address> aliases;
+
     private List<Address> members;
     private @Nullable Address leader;
     private int leaderTerm;
@@ -93,6 +98,8 @@ final class LeaderChannel {
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.members = seeds;
+        this.aliases = new HashSet<>(seeds);
+        environment.getNetwork().setAliases(aliases);
     }
 
     List<Address> getMembers() {
@@ -165,6 +172,9 @@ final class LeaderChannel {
     }
 
     private void handleStatus(Address member, LeaderStatus status) {
+        if (aliases.removeAll(status.members())) {
+            environment.getNetwork().setAliases(aliases);
+        }
         members = Stream.concat(members.stream(), status.members().stream())
                 .distinct()
                 .toList();

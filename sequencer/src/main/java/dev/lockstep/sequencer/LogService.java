@@ -2,6 +2,8 @@ package dev.lockstep.sequencer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.LogNode;
 import dev.lockstep.transport.Address;
@@ -12,6 +14,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +23,12 @@ public final class LogService {
     /** The heartbeat attribute that is {@code true} once a draining node stores no blob. */
     public static final String DRAINED_ATTRIBUTE = "drained";
 
+    /** The heartbeat attribute with {@link LogNode#getUnverifiedCount}. */
+    public static final String UNVERIFIED_COUNT_ATTRIBUTE = "unverified_blob_count";
+
+    /** The heartbeat attribute that is {@code true} if the process has started on a directory of no cluster. */
+    public static final String STARTED_EMPTY_ATTRIBUTE = "started_empty";
+
     private static final Duration FENCE_INTERVAL = Duration.ofSeconds(2);
     private static final long FENCE_BLOBS_PER_MILLI = 50;
     private static final String IDENTITY_PREFIX = "cluster-";
@@ -27,20 +36,38 @@ public final class LogService {
     private final Environment environment;
     private final SequencerClient client;
     private final LogNode node;
-    private long verifiedFirstTimestamp;
 
-    /** Starts the node. Call it on the event loop. */
+    /** The first timestamp of the cluster to which the directory belongs, or 0. It is the name of an empty file. */
+    private long storedFirstTimestamp;
+
+    private boolean hasStartedEmpty;
+
+    /** Starts the node, which joins once it can report its stored state. Call it on the event loop. */
     public LogService(Messenger messenger, List<Address> sequencers, NodeDescriptor descriptor) {
         this.environment = messenger.getEnvironment();
-        this.client = new SequencerClient(messenger, sequencers, descriptor);
+        this.client = new SequencerClient(messenger, sequencers);
         this.node = new LogNode(messenger, client.getLogClient());
         client.setAttributes(this::getAttributes);
-        client.setBlobUptimeSource(node::findNewestBlobUptimeMillis);
-        fetchFence();
+        environment.whenComplete(
+                node.waitUntilLoaded().thenCompose(_ -> environment.getDisk().listFiles(IDENTITY_PREFIX)),
+                files -> joinCluster(descriptor, files),
+                environment::halt);
     }
 
     public LogNode getNode() {
         return node;
+    }
+
+    private void joinCluster(NodeDescriptor descriptor, List<Disk.FileStatus> identityFiles) {
+        storedFirstTimestamp = identityFiles.stream()
+                .map(file -> Longs.tryParse(file.name().substring(IDENTITY_PREFIX.length())))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(0L);
+        hasStartedEmpty = storedFirstTimestamp == 0 && node.getBlobCount() == 0;
+        client.setStoredState(storedFirstTimestamp, node::getNewestBlobUptimeMillis);
+        client.joinCluster(descriptor);
+        fetchFence();
     }
 
     private Map<String, String> getAttributes() {
@@ -51,7 +78,9 @@ public final class LogService {
                 String.valueOf(node.getStoredBytes()),
                 "free_bytes",
                 String.valueOf(environment.getDisk().getFreeBytes()),
-                "unverified_blob_count",
+                STARTED_EMPTY_ATTRIBUTE,
+                String.valueOf(hasStartedEmpty),
+                UNVERIFIED_COUNT_ATTRIBUTE,
                 String.valueOf(node.getUnverifiedCount()),
                 DRAINED_ATTRIBUTE,
                 String.valueOf(node.isDrained())));
@@ -76,30 +105,19 @@ public final class LogService {
         environment.getScheduler().schedule(FENCE_INTERVAL.plusMillis(delayMillis), this::fetchFence);
     }
 
-    /**
-     * Halts if the data directory belongs to another cluster, whose blobs this one's fence would delete. The identity is
-     * the name of an empty file.
-     */
+    /** Halts if the data directory belongs to another cluster, whose blobs this one's fence would delete. */
     private CompletableFuture<Void> checkClusterIdentity(long firstTimestamp) {
-        if (firstTimestamp == verifiedFirstTimestamp || firstTimestamp == 0) {
+        if (firstTimestamp == storedFirstTimestamp || firstTimestamp == 0) {
             return completedFuture(null);
         }
-        Disk disk = environment.getDisk();
-        String expectedName = IDENTITY_PREFIX + firstTimestamp;
-        return disk.listFiles(IDENTITY_PREFIX)
-                .thenCompose(files -> {
-                    if (files.isEmpty()) {
-                        return disk.replace(expectedName, List.of(), Lane.BULK);
-                    }
-                    if (!files.getFirst().name().equals(expectedName)) {
-                        IllegalStateException mismatch = new IllegalStateException(
-                                "the data directory belongs to %s, but the sequencers are those of %s; check their data directories"
-                                        .formatted(files.getFirst().name(), expectedName));
-                        environment.halt(mismatch);
-                        throw mismatch;
-                    }
-                    return completedFuture(null);
-                })
-                .thenRun(() -> verifiedFirstTimestamp = firstTimestamp);
+        if (storedFirstTimestamp != 0) {
+            LockstepException mismatch = HistoryGuard.createClusterMismatch(storedFirstTimestamp, firstTimestamp);
+            environment.halt(mismatch);
+            throw mismatch;
+        }
+        return environment
+                .getDisk()
+                .replace(IDENTITY_PREFIX + firstTimestamp, List.of(), Lane.BULK)
+                .thenRun(() -> storedFirstTimestamp = firstTimestamp);
     }
 }

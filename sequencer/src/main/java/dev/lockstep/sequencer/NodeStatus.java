@@ -8,7 +8,8 @@ import java.util.Map;
  *
  * @param incarnation changes with every restart
  * @param silenceMillis the time since the node's last heartbeat
- * @param attributes role-specific values from that heartbeat, such as a gateway's URLs or a log node's stored bytes
+ * @param attributes role-specific values from that heartbeat, such as a gateway's URLs or a log node's stored bytes;
+ *     none while the node is down
  */
 public record NodeStatus(
         Address address,

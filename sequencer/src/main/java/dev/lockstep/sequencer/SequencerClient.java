@@ -52,13 +52,14 @@ public final class SequencerClient {
     private Progress progress = Progress.INITIAL;
     private Duration batchInterval = Duration.ZERO;
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
+    private long storedFirstTimestamp;
     private volatile long seenTimestamp;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
     /** Joins the cluster as {@code descriptor}. {@code seeds} holds the address of at least one live sequencer. */
     public SequencerClient(Messenger messenger, List<Address> seeds, NodeDescriptor descriptor) {
         this(messenger, seeds);
-        environment.getScheduler().execute(() -> sendHeartbeat(descriptor));
+        joinCluster(descriptor);
     }
 
     /** Creates a client for an administrative tool, which is not a member of the cluster and cannot use the log. */
@@ -71,6 +72,10 @@ public final class SequencerClient {
         this.logClient = new LogClient(messenger);
         this.incarnation = environment.getRandom().nextLong();
         messenger.register(SequencerProtocol.RECORD, this::handleRecord);
+    }
+
+    void joinCluster(NodeDescriptor descriptor) {
+        environment.getScheduler().execute(() -> sendHeartbeat(descriptor));
     }
 
     /** Returns the node's log client, whose membership view the heartbeats keep current. */
@@ -93,9 +98,10 @@ public final class SequencerClient {
         return seenTimestamp;
     }
 
-    /** Sets the source of {@link SequencerProtocol.LeaderProbe#blobUptimeMillis}. */
-    public void setBlobUptimeSource(Supplier<@Nullable Long> source) {
-        blobUptimeSource = source;
+    /** Makes each {@link SequencerProtocol.LeaderProbe} describe a log node's directory. */
+    void setStoredState(long firstTimestamp, Supplier<@Nullable Long> uptimeSource) {
+        storedFirstTimestamp = firstTimestamp;
+        blobUptimeSource = uptimeSource;
     }
 
     /** Sets the source of the values that each heartbeat publishes as {@link NodeStatus#attributes}. */
@@ -247,10 +253,10 @@ public final class SequencerClient {
         return channel.call(SequencerProtocol.RETIRE_NODE, () -> node, Policy.WRITE);
     }
 
-    /** Starts moving a log node's blobs to the others. It may be stopped once its state is {@code DRAINED}. */
-    public CompletableFuture<Void> drainLogNode(Address node) {
+    /** Starts moving a log node's blobs to the others, and returns whether it may be stopped. It is idempotent. */
+    public CompletableFuture<Boolean> drainLogNode(Address node) {
         return channel.call(SequencerProtocol.DRAIN_LOG_NODE, () -> node, Policy.WRITE)
-                .thenAccept(_ -> {});
+                .thenApply(SequencerProtocol.DrainResponse::isDrained);
     }
 
     CompletableFuture<FenceResponse> getGarbageFence() {
@@ -300,7 +306,9 @@ public final class SequencerClient {
     private SequencerProtocol.LeaderProbe createProbe() {
         long timestamp = Math.max(seenTimestamp, progress.completedTimestamp());
         return new SequencerProtocol.LeaderProbe(
-                new HistoryPosition(history.getEpochId(), timestamp), blobUptimeSource.get());
+                new HistoryPosition(history.getEpochId(), timestamp),
+                blobUptimeSource.get(),
+                storedFirstTimestamp != 0 ? storedFirstTimestamp : history.firstTimestamp());
     }
 
     private void renewLease() {

@@ -209,7 +209,7 @@ public final class SequencerNode {
                 (leader, node) -> leader.retireNode(node).thenApply(_ -> new Empty()));
         serve(
                 SequencerProtocol.DRAIN_LOG_NODE,
-                (leader, node) -> leader.drainLogNode(node).thenApply(_ -> new Empty()));
+                (leader, node) -> leader.drainLogNode(node).thenApply(SequencerProtocol.DrainResponse::new));
     }
 
     private void registerReadHandlers() {

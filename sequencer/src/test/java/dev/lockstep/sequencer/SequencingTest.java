@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.EntryOutcome.Mismatch;
 import dev.lockstep.transport.Cancellable;
@@ -196,6 +197,22 @@ class SequencingTest {
 
         long nowMillis = cluster.simulation.getWallMillis();
         assertThat(cluster.records.getLast().timestamp()).isBetween(nowMillis - 250, nowMillis);
+    }
+
+    @Test
+    void countsOnlyTheRealTimeOfACatchUpAgainstTheRetention() {
+        cluster.sequencerMachines.forEach(SimulatedNode::losePower);
+        long uptimeMillis = cluster.writeBlob(BlobKind.INPUT).createdUptimeMillis();
+        cluster.sequencerMachines.forEach(machine -> machine.jumpClock(Duration.ofHours(2)));
+        long startMillis = cluster.simulation.getWallMillis();
+
+        cluster.sequencerMachines.forEach(SimulatedNode::start);
+        cluster.waitUntil(() -> cluster.records.getLast().timestamp()
+                >= startMillis + Duration.ofHours(2).toMillis());
+        cluster.waitFor(client.getStrictTimestamp());
+
+        assertThat(cluster.writeBlob(BlobKind.INPUT).createdUptimeMillis() - uptimeMillis)
+                .isBetween(1L, cluster.simulation.getWallMillis() - startMillis + 1_000);
     }
 
     @Test

@@ -35,6 +35,7 @@ final class TestCluster {
     final Map<Address, LogNode> logNodes = new HashMap<>();
     final List<TimestampRecord> records = new ArrayList<>();
     final List<Address> members;
+    private final int minLogCopyCount;
     SequencerClient client;
     boolean isReportingProgress = true;
 
@@ -46,6 +47,7 @@ final class TestCluster {
         members = IntStream.range(0, sequencerCount)
                 .mapToObj(index -> new Address("sequencer", index))
                 .toList();
+        minLogCopyCount = logNodeCount;
         simulation = new Simulation(seed);
         members.forEach(address -> sequencerMachines.add(addSequencer(address, null)));
         IntStream.range(0, logNodeCount).forEach(_ -> addLogNode());
@@ -61,7 +63,14 @@ final class TestCluster {
 
     SimulatedNode addSequencer(Address address, @Nullable Address replacedMember) {
         SequencerConfiguration configuration = new SequencerConfiguration(
-                members, replacedMember, 3, Duration.ofMillis(20), RETENTION, Duration.ofSeconds(5), 100);
+                members,
+                replacedMember,
+                3,
+                minLogCopyCount,
+                Duration.ofMillis(20),
+                RETENTION,
+                Duration.ofSeconds(5),
+                100);
         return simulation.addNode(
                 address,
                 environment -> sequencers.put(

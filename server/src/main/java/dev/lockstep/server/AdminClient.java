@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ClusterStatus;
@@ -7,12 +8,15 @@ import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -22,8 +26,7 @@ import java.util.function.Supplier;
 public final class AdminClient implements AutoCloseable {
     private static final String LOOPBACK_HOST = "127.0.0.1";
 
-    /** Twice the silence after which a repair starts. */
-    private static final long DEAD_LOG_NODE_SILENCE_MILLIS = 60_000;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final NodeEnvironment environment;
     private final SequencerClient sequencers;
@@ -51,14 +54,43 @@ public final class AdminClient implements AutoCloseable {
         return call(coordinator::getClusterStatus);
     }
 
-    /** Returns the node with this name or {@code HOST:PORT}. */
+    /**
+     * Returns a status in which each sequencer and log node is down or has reported since this call. Their fields say
+     * whether another disk may be touched, so they must not be those of a process that was killed just before.
+     */
+    public ClusterStatus fetchCurrentClusterStatus() {
+        Clock clock = environment.getClock();
+        long startMillis = clock.getMonotonicMillis();
+        while (true) {
+            long elapsedMillis = clock.getMonotonicMillis() - startMillis;
+            ClusterStatus status = fetchClusterStatus();
+            if (status.nodes().stream()
+                    .filter(node -> node.descriptor().role() == NodeRole.SEQUENCER
+                            || node.descriptor().role() == NodeRole.LOG)
+                    .allMatch(node -> node.state() == NodeStatus.State.DOWN || node.silenceMillis() < elapsedMillis)) {
+                return status;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns the only node with this name or {@code HOST:PORT}. */
     public NodeStatus findNode(String nameOrAddress) {
-        return fetchClusterStatus().nodes().stream()
+        List<NodeStatus> nodes = fetchClusterStatus().nodes().stream()
                 .filter(node -> node.descriptor().name().equals(nameOrAddress)
                         || node.address().toString().equals(nameOrAddress))
-                .findFirst()
-                .orElseThrow(() -> LockstepException.format(
-                        ErrorCode.UNDEFINED_OBJECT, "the cluster has no node \"%s\"", nameOrAddress));
+                .toList();
+        if (nodes.isEmpty()) {
+            throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "the cluster has no node \"%s\"", nameOrAddress);
+        }
+        if (nodes.size() > 1) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "name=%s is ambiguous; give one of addresses=%s",
+                    nameOrAddress,
+                    nodes.stream().map(NodeStatus::address).toList());
+        }
+        return nodes.getFirst();
     }
 
     /** Starts moving a node's data to the others, and returns whether it may be stopped. It is idempotent. */
@@ -80,10 +112,7 @@ public final class AdminClient implements AutoCloseable {
                         ? node.state() == NodeStatus.State.DOWN
                         : worker.state() == WorkerClusterStatus.State.DRAINED;
             }
-            case LOG -> {
-                call(() -> sequencers.drainLogNode(address));
-                yield findNode(address.toString()).state() == NodeStatus.State.DRAINED || isReplacedByRepair(node);
-            }
+            case LOG -> call(() -> sequencers.drainLogNode(address));
             case GATEWAY -> true;
             case SEQUENCER ->
                 throw LockstepException.format(
@@ -92,15 +121,6 @@ public final class AdminClient implements AutoCloseable {
                         NodeRole.SEQUENCER,
                         address);
         };
-    }
-
-    /** Returns whether a log node is dead, and the others have restored the copies that it held. */
-    private boolean isReplacedByRepair(NodeStatus node) {
-        return node.silenceMillis() > DEAD_LOG_NODE_SILENCE_MILLIS
-                && fetchClusterStatus().nodes().stream()
-                        .filter(other -> other.descriptor().role() == NodeRole.LOG
-                                && other.silenceMillis() <= DEAD_LOG_NODE_SILENCE_MILLIS)
-                        .allMatch(other -> "0".equals(other.attributes().get("unverified_blob_count")));
     }
 
     @Override

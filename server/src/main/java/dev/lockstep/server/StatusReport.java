@@ -76,7 +76,7 @@ public final class StatusReport {
 
     private void addLiveStatus(ClusterAccess access, boolean isLocal) throws IOException {
         try (AdminClient client = new AdminClient(access)) {
-            ClusterStatus status = client.fetchClusterStatus();
+            ClusterStatus status = client.fetchCurrentClusterStatus();
             clusterFields.put("latest_timestamp", status.latestTimestamp());
             clusterFields.put("completed_timestamp", status.completedTimestamp());
             clusterFields.put("catalog_version", status.catalogVersion());

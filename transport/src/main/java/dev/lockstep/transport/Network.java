@@ -1,5 +1,7 @@
 package dev.lockstep.transport;
 
+import java.util.Set;
+
 /**
  * A non-blocking, lossy message network between authenticated nodes.
  *
@@ -33,6 +35,12 @@ public interface Network {
      * address is delivered through the event loop like any other.
      */
     void sendMessage(Address destination, Lane lane, byte[] message);
+
+    /**
+     * Sets the addresses at which a node may answer that has another address, as behind a second host name. Messages to
+     * any other address reach only the node with that address.
+     */
+    default void setAliases(Set<Address> aliases) {}
 
     /** Returns the bytes that wait to be written to {@code destination} on {@code lane}. Thread-safe. */
     long getQueuedBytes(Address destination, Lane lane);

@@ -55,6 +55,7 @@ public final class WorkerNode {
     private final ReplayService replays;
     private final Map<Long, Replica> replicas = new TreeMap<>();
     private Topology topology = Topology.INITIAL;
+    private boolean wasDraining;
 
     /** Joins the cluster through {@code seeds}, the address of at least one sequencer. Call it on the event loop. */
     public WorkerNode(
@@ -100,6 +101,7 @@ public final class WorkerNode {
                 descriptor.machine(),
                 configuration.threadCount(),
                 configuration.isSpare(),
+                wasDraining,
                 MemoryStatus.measureBudget(budget),
                 replicas.values().stream().map(Replica::getStatus).toList());
     }
@@ -196,6 +198,7 @@ public final class WorkerNode {
     /** Replicas are closed first, so that their threads free the old state before they restore the new. */
     private void updateTopology(Topology newTopology) {
         topology = newTopology;
+        wasDraining |= topology.drainingWorkers().contains(messenger.getLocalAddress());
         Address address = messenger.getLocalAddress();
         for (Replica replica : List.copyOf(replicas.values())) {
             long generation = replica.getLayout().generation();

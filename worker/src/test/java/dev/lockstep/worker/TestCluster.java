@@ -85,12 +85,16 @@ final class TestCluster implements AutoCloseable {
     }
 
     SimulatedNode addWorker(WorkerConfiguration configuration) {
+        return addWorker(configuration, "");
+    }
+
+    SimulatedNode addWorker(WorkerConfiguration configuration, String zone) {
         Address address = new Address("worker" + workers.size(), 1);
         SimulatedNode node = simulation.addNode(address, environment -> {
             WorkerNode process = new WorkerNode(
                     new Messenger(workerDecorator.apply(environment)),
                     SEEDS,
-                    describeNode(address.host(), NodeRole.WORKER),
+                    new NodeDescriptor(address.host(), NodeRole.WORKER, zone, address.host()),
                     configurations.getOrDefault(address, configuration));
             processes.put(address, process);
             environment.addTerminationListener(process::freeState);

@@ -1,5 +1,9 @@
 package dev.lockstep.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.cli.Main;
 import dev.lockstep.cli.options.AccessOptions;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -11,12 +15,18 @@ import dev.lockstep.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code lockstep node}. */
 @Command(
@@ -26,6 +36,7 @@ import picocli.CommandLine.Option;
         description = "Run one node in the foreground.")
 public final class NodeCommand implements Callable<Integer> {
     private static final int DEFAULT_PORT = 7400;
+    private static final Set<String> OWN_OPTION_NAMES = Set.of("config", "role", "address", "data-directory");
 
     @Option(
             names = ConfigurationFile.OPTION_NAME,
@@ -69,6 +80,25 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Mixin
     private final RoleOptions roleOptions = new RoleOptions();
+
+    /** Refuses options, by their names without dashes, with which not every node of a cluster could start. */
+    public static void checkSharedOptions(Map<String, String> options) {
+        CommandLine commandLine = Main.createCommandLine();
+        List<String> arguments = new ArrayList<>(List.of("node"));
+        options.forEach((name, value) -> {
+            checkArgument(!OWN_OPTION_NAMES.contains(name), "option=%s must differ between nodes", name);
+            arguments.add("--" + name + "=" + value);
+        });
+        try {
+            commandLine.parseArgs(arguments.toArray(String[]::new));
+        } catch (ParameterException failure) {
+            throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "--node-option: " + failure.getMessage());
+        }
+        requireNonNull(commandLine.getSubcommands().get("node"))
+                .<NodeCommand>getCommand()
+                .roleOptions
+                .checkValues();
+    }
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package dev.lockstep.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lockstep.cli.options.AccessOptions;
 import dev.lockstep.cli.options.SizeConverter;
 import dev.lockstep.core.Machine;
@@ -57,6 +59,12 @@ final class RoleOptions {
 
     @Option(names = "--log-copies", paramLabel = "N", description = "Sequencer: copies of all stored data.")
     private int logCopyCount = 3;
+
+    @Option(
+            names = "--min-log-copies",
+            paramLabel = "N",
+            description = "Sequencer: the copies until there are more log nodes than this. Default: --log-copies.")
+    private @Nullable Integer minLogCopyCount;
 
     @Option(
             names = "--timestamp-interval",
@@ -132,9 +140,16 @@ final class RoleOptions {
         };
     }
 
+    /** Refuses the values that some role would refuse at its start. */
+    void checkValues() {
+        checkArgument(getThreadCount() >= 1, "threads=%s must be positive", threadCount);
+        createSequencerSettings(List.of(new Address("localhost", 0)));
+    }
+
     private RoleSettings createSequencerSettings(List<Address> members) {
         SequencerConfiguration sequencer = SequencerConfiguration.createDefault(members)
                 .withLogCopyCount(logCopyCount)
+                .withMinLogCopyCount(minLogCopyCount != null ? minLogCopyCount : logCopyCount)
                 .withReplacedMember(replacedMember);
         CoordinatorConfiguration coordinator = CoordinatorConfiguration.DEFAULT
                 .withReplicaCount(replicaCount)

@@ -1,5 +1,7 @@
 package dev.lockstep.cli.options;
 
+import com.google.common.collect.Maps;
+import dev.lockstep.cli.node.NodeCommand;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalCluster;
 import java.io.IOException;
@@ -32,7 +34,7 @@ public final class LocalClusterOptions {
             names = "--node-option",
             paramLabel = "NAME=VALUE",
             showDefaultValue = Visibility.NEVER,
-            description = "An option of 'lockstep node' for every node, such as threads=4.")
+            description = "An option of 'lockstep node' for every node, such as threads=4. An empty value removes it.")
     private Map<String, String> nodeOptions = new LinkedHashMap<>();
 
     public static Path getLauncher() {
@@ -40,6 +42,7 @@ public final class LocalClusterOptions {
     }
 
     public void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+        NodeCommand.checkSharedOptions(Maps.filterValues(nodeOptions, value -> !value.isEmpty()));
         Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
         counts.compute(NodeRole.WORKER, (_, _) -> workerCount);
         counts.compute(NodeRole.GATEWAY, (_, _) -> gatewayCount);

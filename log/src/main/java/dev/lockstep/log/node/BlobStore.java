@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One log node's blobs on its disk.
  *
- * <p>Invariant: a blob is contained only if a copy has been fsynced and has not since failed its checksum.
+ * <p>Invariant: a blob is contained only if a copy has been fsynced and has not since failed its checksum. A copy
+ * is unchecked from the node's start, and from an I/O error, until it has been read whole or written again.
  */
 final class BlobStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
@@ -50,13 +51,14 @@ final class BlobStore {
     private final Consumer<BlobId> onDamage;
     private final Map<BlobId, Segment> segmentsByBlob = new HashMap<>();
     private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new HashMap<>();
+    private final Set<BlobId> uncheckedBlobs = new LinkedHashSet<>();
     private final Set<Segment> segments = new LinkedHashSet<>();
     private final Map<BlobKind, SegmentWriter> writers = new EnumMap<>(BlobKind.class);
     private GarbageFence fence = GarbageFence.NONE;
     private long lastSegmentNumber = Segment.FIRST_NUMBER;
     private long liveReservedBytes = MIN_LIVE_RESERVED_BYTES;
 
-    /** {@code onDamage} receives each blob that is dropped because it failed its checksum. */
+    /** {@code onDamage} receives each blob that has failed its checksum or could not be read. */
     BlobStore(Environment environment, Consumer<BlobId> onDamage) {
         this.environment = environment;
         this.onDamage = onDamage;
@@ -71,7 +73,10 @@ final class BlobStore {
         return SegmentLoader.loadSegments(environment, (segment, locations) -> {
             segments.add(segment);
             lastSegmentNumber = Math.max(lastSegmentNumber, segment.getNumber());
-            locations.forEach(location -> indexBlob(segment, location));
+            for (Location location : locations) {
+                indexBlob(segment, location);
+                uncheckedBlobs.add(location.blob());
+            }
         });
     }
 
@@ -82,6 +87,18 @@ final class BlobStore {
     /** Returns whether {@code blob} is live and not stored. */
     boolean isMissing(BlobId blob) {
         return !containsBlob(blob) && !fence.isGarbage(blob);
+    }
+
+    boolean isUnchecked(BlobId blob) {
+        return uncheckedBlobs.contains(blob);
+    }
+
+    List<BlobId> getUncheckedBlobs() {
+        return List.copyOf(uncheckedBlobs);
+    }
+
+    int getUncheckedCount() {
+        return uncheckedBlobs.size();
     }
 
     List<BlobId> getBlobs() {
@@ -106,7 +123,7 @@ final class BlobStore {
 
     /** Completes once {@code blob} is durable. Idempotent. */
     CompletableFuture<Void> writeBlob(BlobId blob, BlobKind kind, ByteBuffer data) {
-        if (containsBlob(blob)) {
+        if (containsBlob(blob) && !isUnchecked(blob)) {
             return completedFuture(null);
         }
         CompletableFuture<Void> write = pendingWrites.get(blob);
@@ -141,6 +158,8 @@ final class BlobStore {
                     }
                     if (data == null) {
                         handleReadFailure(segment, slice.blob(), failure);
+                    } else if (to - from == location.sizeBytes()) {
+                        uncheckedBlobs.remove(slice.blob());
                     }
                     return completedFuture(Optional.ofNullable(data));
                 })
@@ -153,6 +172,7 @@ final class BlobStore {
 
     /** Forgets {@code blob}; its space is reclaimed together with its segment. */
     void removeBlob(BlobId blob) {
+        uncheckedBlobs.remove(blob);
         Segment segment = segmentsByBlob.remove(blob);
         if (segment != null) {
             segment.removeBlob(blob);
@@ -212,7 +232,7 @@ final class BlobStore {
         segmentsByBlob.put(location.blob(), segment);
     }
 
-    /** Other I/O errors may be transient, such as a lack of file descriptors, and must not discard a copy. */
+    /** Other I/O errors may be transient, such as a lack of file descriptors, so the copy stays until it is replaced. */
     private void handleReadFailure(Segment segment, BlobId blob, @Nullable Throwable failure) {
         LOGGER.warn(
                 "Cannot read blob={} from file={}: {}",
@@ -221,8 +241,10 @@ final class BlobStore {
                 failure == null ? "wrong checksum" : failure.toString());
         if (failure == null || failure instanceof NoSuchFileException) {
             removeBlob(blob);
-            onDamage.accept(blob);
+        } else {
+            uncheckedBlobs.add(blob);
         }
+        onDamage.accept(blob);
     }
 
     private void deleteSegment(Segment segment) {

@@ -90,9 +90,14 @@ public final class LogNode {
         return store.containsBlob(blob);
     }
 
-    /** Returns the creation uptime of the newest blob that the node has stored, or null while it loads its files. */
-    public @Nullable Long findNewestBlobUptimeMillis() {
-        return loaded.isDone() ? newestBlobUptimeMillis : null;
+    /** Returns a future that completes once the node has loaded its files. */
+    public CompletableFuture<Void> waitUntilLoaded() {
+        return loaded;
+    }
+
+    /** Returns the creation uptime of the newest blob that the loaded node has stored. */
+    public long getNewestBlobUptimeMillis() {
+        return newestBlobUptimeMillis;
     }
 
     public int getBlobCount() {
@@ -104,9 +109,14 @@ public final class LogNode {
         return store.getStoredBytes();
     }
 
-    /** Returns how many copies are damaged here or not yet confirmed elsewhere, apart from those of the last seconds. */
+    /**
+     * Returns how many copies are damaged or unchecked here, or not yet confirmed elsewhere under the current view, apart from
+     * those of the last seconds.
+     */
     public int getUnverifiedCount() {
-        return damagedBlobs.size() + (repairer == null ? store.getBlobCount() : repairer.getUnverifiedCount());
+        return damagedBlobs.size()
+                + store.getUncheckedCount()
+                + (repairer == null || repairer.isOutdated() ? store.getBlobCount() : repairer.getUnverifiedCount());
     }
 
     /** Returns whether the node is draining and other nodes hold all of its blobs. */
@@ -144,7 +154,10 @@ public final class LogNode {
     private InventoryResponse takeInventory(InventoryRequest request) {
         return new InventoryResponse(
                 client.getPlacement().getView().version(),
-                request.blobs().stream().filter(store::isMissing).collect(Collectors.toCollection(LinkedHashSet::new)));
+                request.blobs().stream().filter(store::isMissing).collect(Collectors.toCollection(LinkedHashSet::new)),
+                request.blobs().stream()
+                        .filter(store::isUnchecked)
+                        .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
 
     private void recordBlobUptime(BlobId blob) {
@@ -160,6 +173,7 @@ public final class LogNode {
         environment.getScheduler().scheduleRepeating(MAINTENANCE_INTERVAL, this::repairCopies);
         BlobSweep.start(environment, MAINTENANCE_INTERVAL, store::findBlobsToCompact, store::moveBlob);
         BlobSweep.start(environment, MAINTENANCE_INTERVAL, () -> List.copyOf(damagedBlobs), this::restoreBlob);
+        BlobSweep.start(environment, MAINTENANCE_INTERVAL, store::getUncheckedBlobs, store::readBlob);
         BlobSweep.start(environment, SCRUB_PAUSE, store::getBlobs, this::scrubBlob);
     }
 
@@ -189,7 +203,7 @@ public final class LogNode {
     }
 
     private CompletableFuture<Void> restoreBlob(BlobId blob) {
-        if (!store.isMissing(blob) || isDraining()) {
+        if (!(store.isMissing(blob) || store.isUnchecked(blob)) || isDraining()) {
             damagedBlobs.remove(blob);
             return completedFuture(null);
         }

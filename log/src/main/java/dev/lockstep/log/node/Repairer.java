@@ -15,8 +15,10 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -33,7 +35,7 @@ import java.util.function.Supplier;
  *
  * <p>Every restart of a log node changes the view, so an empty or old disk is noticed without being detected. A copy on
  * a node that is not an owner is dropped once a full set of owners has confirmed theirs under the same view; two nodes
- * can therefore never drop their copies in reliance on each other.
+ * can therefore never drop their copies in reliance on each other. An owner's unchecked copy confirms nothing.
  */
 final class Repairer {
     private static final int BATCH_SIZE = 512;
@@ -57,16 +59,17 @@ final class Repairer {
     private final Map<Address, OwnerQueue> queues = new TreeMap<>();
     private final Map<BlobId, Set<Address>> surplusConfirmations = new HashMap<>();
     private final Supplier<Placement> currentPlacement;
-    private final List<BlobId> unqueuedBlobs;
+    private final Deque<BlobId> unqueuedBlobs;
 
     Repairer(Messenger messenger, BlobStore store, Supplier<Placement> currentPlacement) {
         this.messenger = messenger;
         this.store = store;
         this.currentPlacement = currentPlacement;
         this.placement = currentPlacement.get();
-        this.unqueuedBlobs = store.getBlobs();
+        List<BlobId> blobs = store.getBlobs();
         // The holders of a blob take different orders, so that they seldom both send it.
-        Collections.shuffle(unqueuedBlobs, messenger.getEnvironment().getRandom());
+        Collections.shuffle(blobs, messenger.getEnvironment().getRandom());
+        this.unqueuedBlobs = new ArrayDeque<>(blobs);
     }
 
     /** Returns whether the view has changed, after which this repairer does nothing. */
@@ -131,7 +134,7 @@ final class Repairer {
                 missingBlobs.add(blob);
             } else if (isSameView) {
                 queue.blobs.remove(blob);
-                confirmCopy(blob, owner);
+                confirmCopy(blob, owner, response.uncheckedBlobs().contains(blob));
             }
         }
         return copyBlobs(owner, missingBlobs.iterator()).thenApply(_ -> isSameView);
@@ -160,13 +163,18 @@ final class Repairer {
                 .thenCompose(_ -> copyBlobs(owner, blobs));
     }
 
-    private void confirmCopy(BlobId blob, Address owner) {
+    /** An owner repairs its unchecked copy by itself if that proves damaged, so only a surplus copy waits for it. */
+    private void confirmCopy(BlobId blob, Address owner, boolean isUnchecked) {
         if (placement.getOwners(blob).contains(messenger.getLocalAddress())) {
+            return;
+        }
+        if (isUnchecked) {
+            unqueuedBlobs.addFirst(blob);
             return;
         }
         Set<Address> confirmations = surplusConfirmations.computeIfAbsent(blob, _ -> new HashSet<>());
         confirmations.add(owner);
-        if (confirmations.size() == placement.getView().copyCount()) {
+        if (confirmations.size() == placement.getView().copyCount() && placement.isWriteQuorum(confirmations)) {
             surplusConfirmations.remove(blob);
             store.removeBlob(blob);
         }

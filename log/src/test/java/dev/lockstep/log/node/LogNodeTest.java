@@ -187,6 +187,48 @@ class LogNodeTest {
     }
 
     @Test
+    void countsBlobsAsUnverifiedUntilItHasReadThemAfterAStart() {
+        byte[] data = createData(1_000_000);
+        BlobId blob = waitFor(client.write(data, BlobKind.CHECKPOINT));
+        restartMachine(machines.getFirst());
+        simulation.runFor(Duration.ofSeconds(5));
+        machines.getFirst().kill();
+        machines.getFirst().getDisk().corruptLargestFile();
+
+        restartMachine(machines.getFirst());
+        simulation.runFor(Duration.ofMillis(100));
+        waitForRepair();
+
+        machines.get(1).kill();
+        machines.get(2).kill();
+        assertThat(waitFor(client.read(blob, Lane.BULK))).isEqualTo(data);
+    }
+
+    @Test
+    void countsBlobsAsUnverifiedAsSoonAsTheViewChanges() {
+        writeBlobs(1, 100);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        publishView();
+
+        assertThat(nodes).allMatch(node -> node.getUnverifiedCount() > 0);
+    }
+
+    @Test
+    void replacesACopyThatTheDiskCannotRead() {
+        byte[] data = createData(100_000);
+        BlobId blob = waitFor(client.write(data, BlobKind.CHECKPOINT));
+        machines.getFirst().getDisk().failReadsOfLargestFile();
+
+        simulation.runFor(TIMEOUT);
+        waitForRepair();
+
+        machines.get(1).kill();
+        machines.get(2).kill();
+        assertThat(waitFor(client.read(blob, Lane.BULK))).isEqualTo(data);
+    }
+
+    @Test
     void abandonsADamagedBlobOnlyOnceEveryNodeHasReportedItMissing() {
         machines.get(1).kill();
         machines.get(2).kill();
@@ -235,6 +277,10 @@ class LogNodeTest {
         return IntStream.range(0, count)
                 .mapToObj(_ -> waitFor(client.write(createData(sizeBytes), BlobKind.CHECKPOINT)))
                 .toList();
+    }
+
+    private void waitForRepair() {
+        simulation.runUntil(() -> Stream.of(nodes).allMatch(node -> node.getUnverifiedCount() == 0), TIMEOUT);
     }
 
     private void restartMachine(SimulatedNode machine) {

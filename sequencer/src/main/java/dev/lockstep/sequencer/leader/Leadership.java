@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.log.LogMember;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.ClusterStatus;
@@ -37,7 +36,6 @@ public final class Leadership {
     private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(200);
 
     private final Messenger messenger;
-    private final SequencerConfiguration configuration;
     private final RaftReplica replica;
     private final SequencerState state;
     private final RecordFollowers followers;
@@ -45,6 +43,7 @@ public final class Leadership {
     private final TimestampIssuer issuer;
     private final NodeDirectory directory;
     private final NodeRegistry registry;
+    private final LogMembership logMembership;
     private final Cancellable membershipTimer;
     private long gatewayCount;
     private CompletableFuture<Boolean> viewUpdate = completedFuture(true);
@@ -57,13 +56,13 @@ public final class Leadership {
             RecordFollowers followers) {
         Environment environment = messenger.getEnvironment();
         this.messenger = messenger;
-        this.configuration = configuration;
         this.replica = replica;
         this.state = state;
         this.followers = followers;
         this.term = replica.getLeaderTerm();
         this.directory = new NodeDirectory(environment.getClock());
         this.registry = new NodeRegistry(replica, state, directory);
+        this.logMembership = new LogMembership(directory, configuration);
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
         this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
@@ -112,9 +111,7 @@ public final class Leadership {
     }
 
     public List<NodeStatus> getNodes() {
-        return directory.getNodes().stream()
-                .map(node -> LogMembership.addDrainState(state.getLogView(), node))
-                .toList();
+        return logMembership.describeNodes(state.getLogView());
     }
 
     public ClusterStatus getClusterStatus() {
@@ -132,15 +129,15 @@ public final class Leadership {
     }
 
     /**
-     * Retries if a concurrent membership change is committed first. A repeated request keeps the view's version, because
-     * each new version restarts the repair on all log nodes.
+     * Returns whether {@code node} may be stopped. Retries if a concurrent membership change is committed first. A repeated
+     * request keeps the view's version, because each new version restarts the repair on all log nodes.
      */
     public CompletableFuture<Boolean> drainLogNode(Address node) {
         if (state.getLogView().isDraining(node)) {
-            return completedFuture(true);
+            return readLinearizably(() -> logMembership.isDrained(state.getLogView(), node));
         }
-        return commitLogMembers(LogMembership.drainMember(state.getLogView(), node))
-                .thenCompose(isApplied -> isApplied ? completedFuture(true) : drainLogNode(node));
+        return commitLogView(logMembership.drainMember(state.getLogView(), node))
+                .thenCompose(isApplied -> isApplied ? completedFuture(false) : drainLogNode(node));
     }
 
     /** Replicates only the difference between the current and the next list of live blobs. */
@@ -162,15 +159,13 @@ public final class Leadership {
     private void updateMembers() {
         registry.updateNodes();
         gatewayCount = directory.countNodes(NodeRole.GATEWAY);
-        List<LogMember> members =
-                LogMembership.computeMembers(state.getLogView(), directory, configuration.logNodeTimeout());
-        if (viewUpdate.isDone() && !members.equals(state.getLogView().members())) {
-            viewUpdate = commitLogMembers(members);
+        LogView next = logMembership.findNextView(state.getLogView());
+        if (viewUpdate.isDone() && next != null) {
+            viewUpdate = commitLogView(next);
         }
     }
 
-    private CompletableFuture<Boolean> commitLogMembers(List<LogMember> members) {
-        LogView next = new LogView(state.getLogView().version() + 1, configuration.logCopyCount(), members);
+    private CompletableFuture<Boolean> commitLogView(LogView next) {
         return replica.replicateCommand(Command.CODEC.encode(new UpdateLogView(next)));
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
@@ -8,6 +10,7 @@ import dev.lockstep.transport.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -57,13 +60,27 @@ final class NodeDirectory {
         return clock.getMonotonicMillis() - (entry == null ? startMillis : entry.receivedMillis());
     }
 
-    /** Returns the nodes in address order, each {@code UP} or {@code DOWN}. */
+    boolean hasHeartbeat(Address node) {
+        return entries.containsKey(node);
+    }
+
+    /** Returns whether {@code node} has missed too few heartbeats of this term to count as down. */
+    boolean isUp(Address node) {
+        return getSilenceMillis(node) <= MISSED_HEARTBEAT_LIMIT * getIntervalMillis();
+    }
+
+    /** Returns the version of the log view that {@code node} knew at its last heartbeat. */
+    long getLogViewVersion(Address node) {
+        return requireNonNull(entries.get(node)).heartbeat().logViewVersion();
+    }
+
+    /** Returns the nodes in address order, each {@code UP}, or {@code DOWN} and without its outdated attributes. */
     List<NodeStatus> getNodes() {
         entries.keySet().removeIf(node -> getSilenceMillis(node) > FORGET_MILLIS);
         List<NodeStatus> nodes = new ArrayList<>();
         entries.forEach((node, entry) -> {
             long silenceMillis = getSilenceMillis(node);
-            boolean isUp = silenceMillis <= MISSED_HEARTBEAT_LIMIT * getIntervalMillis();
+            boolean isUp = isUp(node);
             Heartbeat heartbeat = entry.heartbeat();
             nodes.add(new NodeStatus(
                     node,
@@ -71,7 +88,7 @@ final class NodeDirectory {
                     heartbeat.incarnation(),
                     isUp ? NodeStatus.State.UP : NodeStatus.State.DOWN,
                     silenceMillis,
-                    heartbeat.attributes()));
+                    isUp ? heartbeat.attributes() : Map.of()));
         });
         return nodes;
     }

@@ -2,6 +2,8 @@ package dev.lockstep.sequencer.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.log.LogMember;
+import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.raft.RaftReplica;
@@ -31,19 +33,19 @@ final class NodeRegistry {
         this.directory = directory;
     }
 
-    /** Returns the nodes that are up or known, in address order. */
+    /** Returns the nodes that are up or known, in address order. A log node is listed until it has been drained. */
     List<NodeStatus> listNodes(List<NodeStatus> heardNodes) {
         Map<Address, NodeStatus> nodes = new TreeMap<>();
+        for (LogMember member : state.getLogView().members()) {
+            if (!member.isDraining()) {
+                Address address = member.address();
+                NodeDescriptor descriptor =
+                        new NodeDescriptor(address.toString(), NodeRole.LOG, member.zone(), member.machine());
+                nodes.put(address, describeDownNode(address, descriptor));
+            }
+        }
         state.getKnownNodes()
-                .forEach((address, node) -> nodes.put(
-                        address,
-                        new NodeStatus(
-                                address,
-                                node.descriptor(),
-                                0,
-                                NodeStatus.State.DOWN,
-                                directory.getSilenceMillis(address),
-                                Map.of())));
+                .forEach((address, node) -> nodes.put(address, describeDownNode(address, node.descriptor())));
         heardNodes.stream()
                 .filter(node -> node.state() != NodeStatus.State.DOWN || nodes.containsKey(node.address()))
                 .forEach(node -> nodes.put(node.address(), node));
@@ -79,6 +81,11 @@ final class NodeRegistry {
         if (!changed.isEmpty() || !removed.isEmpty()) {
             update = commitUpdate(changed, removed);
         }
+    }
+
+    private NodeStatus describeDownNode(Address address, NodeDescriptor descriptor) {
+        return new NodeStatus(
+                address, descriptor, 0, NodeStatus.State.DOWN, directory.getSilenceMillis(address), Map.of());
     }
 
     private boolean hasLeft(KnownNode downNode) {

@@ -184,15 +184,16 @@ public final class TimestampIssuer {
 
     private void issueTimestamp(long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
         long previousTimestamp = state.getLatestTimestamp();
-        long pacedTimestamp =
-                Pacer.chooseTimestamp(previousTimestamp, wallMillis, getNowMillis() - pacer.getLastIssueMillis());
+        long elapsedMillis = getNowMillis() - pacer.getLastIssueMillis();
+        long pacedTimestamp = Pacer.chooseTimestamp(previousTimestamp, wallMillis, elapsedMillis);
         CommitTimestamp command = new CommitTimestamp(
                 state.getHistory().chooseTimestamp(previousTimestamp, pacedTimestamp, wallMillis),
                 selected,
                 change,
                 isCheckpointRequested,
                 configuration.retention().toMillis(),
-                previousTimestamp == 0 ? initialControl : nextControl);
+                previousTimestamp == 0 ? initialControl : nextControl,
+                elapsedMillis);
         nextControl = NO_CONTROL;
         isCheckpointRequested = false;
         isCommitting = true;

@@ -33,10 +33,11 @@ public final class SequencerProtocol {
     /**
      * Looks for the leader, which answers no other request of a node before it has checked this one.
      *
-     * @param blobUptimeMillis the creation uptime of a log node's newest blob, once its files are loaded
+     * @param blobUptimeMillis the creation uptime of a log node's newest blob; null for other nodes
+     * @param firstTimestamp that of the cluster to which the node's state belongs, or 0 if it has none
      */
     public record LeaderProbe(
-            HistoryPosition position, @Nullable Long blobUptimeMillis) {}
+            HistoryPosition position, @Nullable Long blobUptimeMillis, long firstTimestamp) {}
 
     /** The version of the cluster's history that the sender knows. */
     public record HistoryVersion(long version) {}
@@ -86,6 +87,9 @@ public final class SequencerProtocol {
 
     /** Whether a command took effect. */
     public record CommandResponse(boolean isApplied) {}
+
+    /** Whether a draining log node may be stopped. */
+    public record DrainResponse(boolean isDrained) {}
 
     /** Asks for the records that follow {@code afterTimestamp}. */
     public record FetchRequest(long afterTimestamp, int maxCount) {}
@@ -140,7 +144,8 @@ public final class SequencerProtocol {
     public static final RpcType<Empty, ClusterStatus> GET_STATUS =
             RpcType.of(209, Lane.LIVE, Empty.class, ClusterStatus.class);
     public static final RpcType<Address, Empty> RETIRE_NODE = RpcType.of(211, Lane.LIVE, Address.class, Empty.class);
-    public static final RpcType<Address, Empty> DRAIN_LOG_NODE = RpcType.of(210, Lane.LIVE, Address.class, Empty.class);
+    public static final RpcType<Address, DrainResponse> DRAIN_LOG_NODE =
+            RpcType.of(210, Lane.LIVE, Address.class, DrainResponse.class);
     public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =

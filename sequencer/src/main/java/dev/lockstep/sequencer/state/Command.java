@@ -14,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
     StoredCodec<Command> CODEC = StoredCodec.of(Command.class);
 
-    /** Creates the next timestamp record, at {@code timestamp} or just after the previous record. */
+    /**
+     * Creates the next timestamp record, at {@code timestamp} or just after the previous record.
+     *
+     * @param elapsedMillis the leader's monotonic time since its previous timestamp; null before file format version 6
+     */
     record CommitTimestamp(
             long timestamp,
             List<Submission> submissions,
             @Nullable CatalogChange catalogChange,
             boolean checkpoint,
             long retentionMillis,
-            @Tag(6) byte[] control)
+            @Tag(6) byte[] control,
+            @Tag(7) @Nullable Long elapsedMillis)
             implements Command {}
 
     /** Replaces the workers' register if it has {@code expectedVersion} and no added blob may be garbage. */

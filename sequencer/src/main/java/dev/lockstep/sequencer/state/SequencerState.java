@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequencers' replicated state: a deterministic function of the committed commands.
  *
- * <p>Retention is measured in cluster uptime, which advances with the timestamps but by a bounded amount for each, so
- * that an outage expires nothing. A blob created before the admission fence can no longer be sequenced, nor one before the
+ * <p>Retention is measured in cluster uptime, which advances with each timestamp by the leader's real time, up to a
+ * bound, so that an outage expires nothing. A blob created before the admission fence can no longer be sequenced, nor one before the
  * garbage fence be pinned. The garbage fence never passes the admission fence, a retained record or its blobs. Records are
  * retained until a checkpoint covers them, so a checkpoint may take any time.
  */
@@ -71,6 +71,10 @@ public final class SequencerState implements ReplicatedStateMachine {
     private ProducerTable producers = new ProducerTable();
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
     private CatalogHistory catalogs = new CatalogHistory();
+
+    public long getFirstTimestamp() {
+        return firstTimestamp;
+    }
 
     public long getLatestTimestamp() {
         return latestTimestamp;
@@ -271,7 +275,8 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     private boolean commitTimestamp(CommitTimestamp commit) {
         long timestamp = Math.max(commit.timestamp(), latestTimestamp + 1);
-        uptimeMillis += Math.min(timestamp - latestTimestamp, MAX_UPTIME_STEP_MILLIS);
+        long elapsedMillis = commit.elapsedMillis() != null ? commit.elapsedMillis() : timestamp - latestTimestamp;
+        uptimeMillis += Math.clamp(elapsedMillis, 1, MAX_UPTIME_STEP_MILLIS);
         admissionFenceMillis = Math.max(admissionFenceMillis, uptimeMillis - commit.retentionMillis());
         InputAdmission admission =
                 new InputAdmission(producers, timestamp, admissionFenceMillis, requiredCatalogVersion);

@@ -34,7 +34,8 @@ final class WholeCatalogUpgrade {
                                 false),
                         commit.checkpoint(),
                         commit.retentionMillis(),
-                        commit.control()));
+                        commit.control(),
+                        commit.elapsedMillis()));
     }
 
     static byte[] upgradeSnapshotChunk(byte[] chunk) {

@@ -42,7 +42,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("5:f2a9c2e9");
+                .isEqualTo("6:c6ae0584");
     }
 
     @Test
@@ -114,7 +114,8 @@ class RaftFileFormatTest {
                         new CatalogChange(14, 0, new byte[0], true, input, 15, false),
                         true,
                         16,
-                        new byte[0]));
+                        new byte[0],
+                        19L));
         List<Frame> frames = new ArrayList<>();
         frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false));
         for (Command command : commands) {

@@ -7,7 +7,6 @@ import dev.lockstep.server.local.LocalNode.GatewayPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,26 +28,22 @@ final class LayoutPlanner {
     private static final int MIN_PORT_COUNT = 5_000;
 
     private final ClusterLayout layout;
+    private final PortReservations reservations;
     /** Below the kernel's ephemeral range if possible, so that no outgoing connection takes a stopped node's port. */
     private final int portLimit;
 
     private final Set<Integer> usedPorts = new HashSet<>();
 
-    /** Consecutive ports from a random start rarely meet those of another cluster whose nodes are not listening yet. */
+    /** Consecutive ports from a random start rarely meet those of another user's cluster whose nodes are not listening. */
     private int nextPortIndex = ThreadLocalRandom.current().nextInt(1 << 30);
 
-    LayoutPlanner(ClusterLayout layout) throws IOException {
+    LayoutPlanner(ClusterLayout layout, PortReservations reservations) throws IOException {
+        this.reservations = reservations;
         this.layout = layout;
         int firstEphemeralPort = Integer.parseInt(
                 Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+")[0]);
         portLimit = Math.max(MIN_PORT + MIN_PORT_COUNT, firstEphemeralPort);
-        for (LocalNode node : layout.nodes()) {
-            usedPorts.add(node.port());
-            GatewayPorts ports = node.gatewayPorts();
-            if (ports != null) {
-                usedPorts.addAll(List.of(ports.sql(), ports.http(), ports.client()));
-            }
-        }
+        layout.nodes().forEach(node -> usedPorts.addAll(node.listPorts()));
     }
 
     /** Adds nodes up to nodeCounts. A role without a count keeps its nodes, or gets the default in a new cluster. */
@@ -66,6 +61,7 @@ final class LayoutPlanner {
         }
         Map<String, String> options = new TreeMap<>(layout.nodeOptions());
         options.putAll(nodeOptions);
+        options.values().removeIf(String::isEmpty);
         return new ClusterLayout(layout.version(), nextIndexes, nodes, options);
     }
 
@@ -98,22 +94,14 @@ final class LayoutPlanner {
     private int allocatePort() {
         for (int attempt = MIN_PORT; attempt < portLimit; attempt++) {
             int port = MIN_PORT + nextPortIndex++ % (portLimit - MIN_PORT);
-            if (usedPorts.add(port) && isFree(port)) {
+            if (usedPorts.add(port) && !reservations.isReserved(port) && isFree(port)) {
                 return port;
             }
         }
         throw LockstepException.format(ErrorCode.UNAVAILABLE, "no port is free from %d to %d", MIN_PORT, portLimit);
     }
 
-    static boolean isListening(int port) {
-        try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    private static boolean isFree(int port) {
+    static boolean isFree(int port) {
         try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return true;
         } catch (IOException _) {

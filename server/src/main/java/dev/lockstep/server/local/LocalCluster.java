@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 public final class LocalCluster {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final ClusterDirectory directory;
@@ -53,21 +54,21 @@ public final class LocalCluster {
      * when the cluster serves.
      *
      * @param launcher the {@code lockstep} script
-     * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts
+     * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts; an empty value removes one
      */
     public void start(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
             throws IOException, InterruptedException {
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         LocalSettings settings;
         try (var _ = directory.createAndLock()) {
-            ClusterLayout previous = directory.hasLayout() ? directory.readLayout() : ClusterLayout.EMPTY;
-            ClusterLayout layout = new LayoutPlanner(previous).extendLayout(nodeCounts, nodeOptions);
-            directory.writeLayout(layout);
+            ClusterLayout layout = extendLayout(nodeCounts, nodeOptions);
             settings = new LocalSettings(directory, layout);
-            for (LocalNode node : layout.nodes()) {
-                if (getProcess(node).findProcess().isEmpty()) {
-                    started.put(node, getProcess(node).start(launcher, settings));
-                }
+            List<LocalNode> stopped = layout.nodes().stream()
+                    .filter(node -> getProcess(node).findProcess().isEmpty())
+                    .toList();
+            waitUntilPortsAreFree(stopped);
+            for (LocalNode node : stopped) {
+                started.put(node, getProcess(node).start(launcher, settings));
             }
             for (LocalNode node : started.keySet()) {
                 // The launcher script replaces itself by the JVM, which a concurrent start must be able to find.
@@ -171,6 +172,40 @@ public final class LocalCluster {
         return Gateway.SUPERUSER_NAME + ":" + Secrets.readSecret(directory.getPasswordFile());
     }
 
+    private ClusterLayout extendLayout(Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
+            throws IOException {
+        ClusterLayout previous = directory.hasLayout() ? directory.readLayout() : ClusterLayout.EMPTY;
+        try (PortReservations reservations = new PortReservations()) {
+            ClusterLayout layout = new LayoutPlanner(previous, reservations).extendLayout(nodeCounts, nodeOptions);
+            reservations.reservePorts(layout, directory.path());
+            directory.writeLayout(layout);
+            return layout;
+        }
+    }
+
+    /**
+     * Starts no node unless all can start: those of a copy would otherwise join the original, whose secret they have. A
+     * process that has just been killed holds its ports for a moment.
+     */
+    private void waitUntilPortsAreFree(List<LocalNode> nodes) throws InterruptedException {
+        Instant deadline = Instant.now().plus(PORT_TIMEOUT);
+        for (LocalNode node : nodes) {
+            for (int port : node.listPorts()) {
+                while (!LayoutPlanner.isFree(port)) {
+                    if (Instant.now().isAfter(deadline)) {
+                        throw LockstepException.format(
+                                ErrorCode.UNAVAILABLE,
+                                "port=%d of %s is in use by another process, as by a cluster of which %s is a copy",
+                                port,
+                                node.id(),
+                                directory.path());
+                    }
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
     /** Waits for every gateway that was just started; if none was, for any gateway, since the others may be paused. */
     private void waitUntilServing(Map<LocalNode, Process> started) throws IOException, InterruptedException {
         List<GatewayPorts> all = listGatewayPorts();
@@ -180,7 +215,7 @@ public final class LocalCluster {
         Instant deadline = Instant.now().plus(START_TIMEOUT);
         try (HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            while (!(started.keySet().stream().allMatch(node -> LayoutPlanner.isListening(node.port()))
+            while (!(started.keySet().stream().allMatch(node -> getProcess(node).isListening())
                     && required.stream().allMatch(ports -> isHealthy(client, ports))
                     && all.stream().anyMatch(ports -> isHealthy(client, ports)))) {
                 checkAlive(started);

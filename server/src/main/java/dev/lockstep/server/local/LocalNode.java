@@ -2,6 +2,7 @@ package dev.lockstep.server.local;
 
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.transport.Address;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,12 @@ public record LocalNode(
 
     /** The ports on which a gateway serves clients. */
     public record GatewayPorts(int sql, int http, int client) {}
+
+    List<Integer> listPorts() {
+        return gatewayPorts == null
+                ? List.of(port)
+                : List.of(port, gatewayPorts.sql(), gatewayPorts.http(), gatewayPorts.client());
+    }
 
     public Address toAddress() {
         return new Address(HOST, port);

@@ -18,7 +18,6 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     /** A heap below 2 GB, in which a worker needs the compressed references that ZGC lacks. */
     private static final Pattern SMALL_HEAP_OPTION = Pattern.compile("-Xmx(1[gG]|1?\\d{1,3}[mM])\\b");
 
-    private static final int MAX_LOG_COPY_COUNT = 3;
     /** With more processes than this for each core, optimizing compilation costs more than it gains. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 3;
 
@@ -43,9 +42,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
                         .collect(Collectors.joining(",")));
         options.put("initial-workers", Integer.toString(workerCount));
         options.put(
-                "log-copies",
-                Integer.toString(Math.min(
-                        MAX_LOG_COPY_COUNT, layout.getNodes(NodeRole.LOG).size())));
+                "min-log-copies", Integer.toString(layout.getNodes(NodeRole.LOG).size()));
         int threadCount = node.role() == NodeRole.WORKER ? getCoreCount() / 2 / workerCount : getCoreCount() / 8;
         options.put("threads", Integer.toString(Math.clamp(threadCount, 1, MAX_WORKER_THREAD_COUNT)));
         options.put("memory-budget", Long.toString(getMemoryBytes() / 2 / workerCount));

@@ -1,5 +1,6 @@
 package dev.lockstep.server.local;
 
+import com.google.common.base.Splitter;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,12 +10,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Starts and finds the operating system process of one local node. */
 public record NodeProcess(ClusterDirectory directory, LocalNode node) {
+    private static final String LISTENING_STATE = "0A";
+
     /** The kernel refuses an unprivileged user's writes that are less than 100 ms apart. */
     private static final Duration AUTOGROUP_WRITE_INTERVAL = Duration.ofMillis(110);
 
@@ -29,6 +36,13 @@ public record NodeProcess(ClusterDirectory directory, LocalNode node) {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Returns whether the node's own process listens on all of its ports. */
+    boolean isListening() {
+        return findProcess()
+                .filter(process -> listListeningPorts(process).containsAll(node.listPorts()))
+                .isPresent();
     }
 
     /** Starts {@code lockstep node} in a session of its own, so that it outlives the caller's terminal. */
@@ -83,6 +97,38 @@ public record NodeProcess(ClusterDirectory directory, LocalNode node) {
             return !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** The socket tables have the local address in column 1, the state in column 3 and the inode in column 9. */
+    private static Set<Integer> listListeningPorts(ProcessHandle process) {
+        Path processDirectory = Path.of("/proc", Long.toString(process.pid()));
+        Set<Integer> ports = new HashSet<>();
+        try (Stream<Path> descriptors = Files.list(processDirectory.resolve("fd"))) {
+            Set<String> openFiles = descriptors.map(NodeProcess::readLink).collect(Collectors.toSet());
+            for (String tableName : List.of("net/tcp", "net/tcp6")) {
+                Path table = processDirectory.resolve(tableName);
+                for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+                    List<String> columns = Splitter.on(' ').omitEmptyStrings().splitToList(line);
+                    if (columns.get(3).equals(LISTENING_STATE)
+                            && openFiles.contains("socket:[" + columns.get(9) + "]")) {
+                        String address = columns.get(1);
+                        ports.add(Integer.parseInt(address.substring(address.indexOf(':') + 1), 16));
+                    }
+                }
+            }
+            return ports;
+        } catch (IOException | UncheckedIOException _) {
+            return Set.of();
+        }
+    }
+
+    /** Returns the target of a file descriptor, or the empty string if it has been closed. */
+    private static String readLink(Path descriptor) {
+        try {
+            return Files.readSymbolicLink(descriptor).toString();
+        } catch (IOException _) {
+            return "";
         }
     }
 

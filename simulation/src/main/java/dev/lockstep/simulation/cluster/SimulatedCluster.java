@@ -154,6 +154,7 @@ public final class SimulatedCluster implements AutoCloseable {
                 process.sequencers(),
                 replacedSequencers.get(address),
                 3,
+                3,
                 settings.timestampInterval(),
                 settings.retention(),
                 LOG_NODE_TIMEOUT,

@@ -1,7 +1,9 @@
 package dev.lockstep.transport.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Network;
 import io.netty.channel.Channel;
@@ -41,6 +43,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
         return channel;
     }
 
+    Address getPeerAddress() {
+        return requireNonNull(peer).address();
+    }
+
     long getPeerProcessId() {
         return requireNonNull(peer).processId();
     }
@@ -58,8 +64,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
             network.deliverMessage(requireNonNull(link).getAddress(), frame);
             return;
         }
-        peer = handshake.receiveFrame(frame);
-        if (peer != null) {
+        Handshake.Hello hello = handshake.receiveFrame(frame);
+        if (hello != null) {
+            // A host name may still resolve to an IP address that another node has received.
+            checkArgument(
+                    link == null || link.acceptsPeer(hello.address()),
+                    "the node there has address=%s",
+                    hello.address());
+            peer = hello;
             handshakeTimer.cancel();
             network.finishHandshake(channel);
             frameReader.setMaxFrameBytes(Network.MAX_MESSAGE_BYTES);

@@ -81,6 +81,17 @@ final class PeerLink {
         scheduleFlush();
     }
 
+    /** Returns whether the node at {@code peerAddress} may receive this link's messages. */
+    boolean acceptsPeer(Address peerAddress) {
+        return peerAddress.equals(address) || network.isAlias(address);
+    }
+
+    void closeMisdirectedConnections() {
+        List.copyOf(connections).stream()
+                .filter(connection -> !acceptsPeer(connection.getPeerAddress()))
+                .forEach(connection -> connection.getChannel().close());
+    }
+
     void removeConnection(PeerConnection connection) {
         if (connections.indexOf(connection) == 0) {
             writtenBytes = -1;

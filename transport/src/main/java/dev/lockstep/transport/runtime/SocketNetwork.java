@@ -57,6 +57,7 @@ final class SocketNetwork implements Network {
     private final Counter sentMessages;
     private final Counter droppedMessages;
     private volatile Receiver receiver = (_, _) -> {};
+    private volatile Set<Address> aliases = Set.of();
     private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
     SocketNetwork(NodeOptions options, EventLoop loop, EventLoopScheduler scheduler, MeterRegistry metrics)
@@ -109,6 +110,18 @@ final class SocketNetwork implements Network {
     public long getQueuedBytes(Address destination, Lane lane) {
         PeerLink link = links.get(new LinkKey(destination, lane));
         return link == null ? 0 : link.getQueuedBytes();
+    }
+
+    @Override
+    public void setAliases(Set<Address> newAliases) {
+        if (!newAliases.equals(aliases)) {
+            aliases = Set.copyOf(newAliases);
+            scheduler.execute(() -> links.values().forEach(PeerLink::closeMisdirectedConnections));
+        }
+    }
+
+    boolean isAlias(Address address) {
+        return aliases.contains(address);
     }
 
     Handshake.Identity getIdentity() {

@@ -52,7 +52,7 @@ final class DiskQueue implements Disk {
 
     @Override
     public CompletableFuture<byte[]> read(String name, long offset, int length, Lane lane) {
-        return submitQuery(null, () -> disk.getFile(name).read(offset, length));
+        return submitQuery(null, () -> disk.getReadableFile(name).read(offset, length));
     }
 
     @Override

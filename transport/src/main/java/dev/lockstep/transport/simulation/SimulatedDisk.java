@@ -4,10 +4,13 @@ import dev.lockstep.transport.Disk.FileStatus;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a simulated machine, and the faults that can strike them. */
 public final class SimulatedDisk {
@@ -20,6 +23,7 @@ public final class SimulatedDisk {
 
     private final RandomGenerator random;
     private final Map<String, SimulatedFile> files = new TreeMap<>();
+    private @Nullable SimulatedFile unreadableFile;
     private long capacityBytes = 1L << 40;
     private Duration latency = Duration.ofNanos(300_000);
 
@@ -67,6 +71,27 @@ public final class SimulatedDisk {
         }
         candidates.get(random.nextInt(candidates.size())).flipBit(random);
         return true;
+    }
+
+    public void corruptLargestFile() {
+        findLargestFile().flipBit(random);
+    }
+
+    /** Makes every read of the largest file fail with an I/O error, as bad sectors do. */
+    public void failReadsOfLargestFile() {
+        unreadableFile = findLargestFile();
+    }
+
+    private SimulatedFile findLargestFile() {
+        return Collections.max(files.values(), Comparator.comparingLong(SimulatedFile::getSize));
+    }
+
+    SimulatedFile getReadableFile(String name) throws IOException {
+        SimulatedFile file = getFile(name);
+        if (file == unreadableFile) {
+            throw new IOException("Input/output error: name=" + name);
+        }
+        return file;
     }
 
     void loseUnsyncedWrites() {

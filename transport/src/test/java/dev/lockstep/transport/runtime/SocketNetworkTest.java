@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -155,6 +156,22 @@ class SocketNetworkTest {
                     .isBetween((long) Network.MAX_QUEUED_BYTES, 33L << 20);
             assertThat(network.getQueuedBytes(address, Lane.LIVE)).isZero();
         }
+    }
+
+    @Test
+    void deliversToANodeWithAnotherAddressOnlyThroughAnAlias() throws Exception {
+        Peer server = startPeer(0, SECRET, null);
+        Network network = startPeer(0, SECRET, null).environment().getNetwork();
+        Address otherAddress = new Address("localhost", server.getAddress().port());
+
+        network.sendMessage(otherAddress, Lane.LIVE, new byte[] {1});
+        while (network.getQueuedBytes(otherAddress, Lane.LIVE) > 0) {
+            Thread.sleep(5);
+        }
+        network.setAliases(Set.of(otherAddress));
+        network.sendMessage(otherAddress, Lane.LIVE, new byte[] {2});
+
+        assertThat(server.inbox().take().message()).containsExactly(2);
     }
 
     @Test

@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps each group of the serving layout at full strength.
  *
  * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up; a dead
  * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
+ * A replica that shares its zone or machine with a peer gets a successor too, if an idle worker shares less.
  */
 final class GroupRepair {
     private final Topology topology;
@@ -79,7 +81,31 @@ final class GroupRepair {
             group.add(successor.address());
         } else if (group.stream().allMatch(health::isDead)) {
             borrowReplica(group);
+        } else if (group.size() == replicaCount && topology.pending() == null && health.isSettled()) {
+            improveSpread(group);
         }
+    }
+
+    private void improveSpread(List<Address> group) {
+        List<WorkerStatus> members = listUsable(group);
+        List<WorkerStatus> candidates =
+                idleWorkers.stream().filter(worker -> !worker.isSpare()).toList();
+        if (members.size() == replicaCount && !candidates.isEmpty()) {
+            WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
+            if (ReplicaPlacement.isMoreSpread(
+                    Stream.concat(members.stream(), Stream.of(successor)).toList(), members, replicaCount)) {
+                idleWorkers.remove(successor);
+                group.add(successor.address());
+            }
+        }
+    }
+
+    private List<WorkerStatus> listUsable(List<Address> group) {
+        return group.stream()
+                .filter(worker -> !health.needsReplacement(topology, worker))
+                .map(health::findWorker)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** The two groups swap workers, so that the dead one rejoins the donor if it comes back. */
@@ -96,12 +122,17 @@ final class GroupRepair {
     }
 
     private void removeReplaced(List<Address> group) {
-        List<Address> caughtUp = group.stream()
-                .filter(worker -> !health.needsReplacement(topology, worker) && health.isCaughtUp(layout, worker))
-                .limit(replicaCount)
+        if (group.size() <= replicaCount) {
+            return;
+        }
+        List<WorkerStatus> usable = listUsable(group);
+        List<WorkerStatus> caughtUp = usable.stream()
+                .filter(worker -> health.isCaughtUp(layout, worker.address()))
                 .toList();
-        if (caughtUp.size() == replicaCount) {
-            group.retainAll(caughtUp);
+        if (caughtUp.size() >= replicaCount && !ReplicaPlacement.isMoreSpread(usable, caughtUp, replicaCount)) {
+            group.retainAll(ReplicaPlacement.selectSpread(caughtUp, replicaCount).stream()
+                    .map(WorkerStatus::address)
+                    .toList());
         }
     }
 

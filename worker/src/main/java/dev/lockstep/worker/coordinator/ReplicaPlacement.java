@@ -40,11 +40,35 @@ final class ReplicaPlacement {
 
     /** Returns the candidate that shares the least with {@code members}. */
     static WorkerStatus chooseReplica(List<WorkerStatus> candidates, List<WorkerStatus> members) {
-        Comparator<WorkerStatus> order = Comparator.comparing((WorkerStatus candidate) ->
+        return Collections.min(candidates, compareSharing(members).thenComparing(WorkerStatus::isSpare));
+    }
+
+    /** Returns up to {@code count} of {@code workers} in the most zones, and then machines. Earlier workers are preferred. */
+    static List<WorkerStatus> selectSpread(List<WorkerStatus> workers, int count) {
+        List<WorkerStatus> remaining = new ArrayList<>(workers);
+        List<WorkerStatus> selected = new ArrayList<>();
+        while (selected.size() < count && !remaining.isEmpty()) {
+            WorkerStatus next = Collections.min(remaining, compareSharing(selected));
+            remaining.remove(next);
+            selected.add(next);
+        }
+        return selected;
+    }
+
+    /** Returns whether a group of {@code count} out of {@code workers} shares less than one out of {@code others}. */
+    static boolean isMoreSpread(List<WorkerStatus> workers, List<WorkerStatus> others, int count) {
+        return countDomains(selectSpread(workers, count)) > countDomains(selectSpread(others, count));
+    }
+
+    private static long countDomains(List<WorkerStatus> workers) {
+        return workers.stream().map(WorkerStatus::zone).distinct().count()
+                + workers.stream().map(WorkerStatus::machine).distinct().count();
+    }
+
+    private static Comparator<WorkerStatus> compareSharing(List<WorkerStatus> members) {
+        return Comparator.comparing((WorkerStatus candidate) ->
                         members.stream().anyMatch(member -> member.machine().equals(candidate.machine())))
                 .thenComparing(candidate ->
-                        members.stream().anyMatch(member -> member.zone().equals(candidate.zone())))
-                .thenComparing(WorkerStatus::isSpare);
-        return Collections.min(candidates, order);
+                        members.stream().anyMatch(member -> member.zone().equals(candidate.zone())));
     }
 }

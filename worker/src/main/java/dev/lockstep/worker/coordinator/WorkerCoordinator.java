@@ -256,6 +256,12 @@ public final class WorkerCoordinator {
     }
 
     private Topology maintainLayouts(Layout serving) {
+        for (WorkerStatus worker : health.getResponsiveWorkers()) {
+            // The drain of a silent worker is forgotten, so that a new process at its address can serve.
+            if (worker.wasDraining() && !topology.drainingWorkers().contains(worker.address())) {
+                return topology.withDraining(worker.address(), true);
+            }
+        }
         if (GroupRepair.hasLostGroup(serving, health, topology.checkpoint())) {
             return rollBack(topology, "a replica group has stopped");
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A worker's heartbeat.
  *
  * @param isSpare whether the worker only replaces others, and never makes the cluster grow
+ * @param wasDraining whether this process has ever been told to drain
  */
 public record WorkerStatus(
         Address address,
@@ -15,6 +16,7 @@ public record WorkerStatus(
         String machine,
         int threadCount,
         boolean isSpare,
+        boolean wasDraining,
         MemoryStatus memory,
         List<ReplicaStatus> replicas) {
     public @Nullable ReplicaStatus findReplica(long generation) {

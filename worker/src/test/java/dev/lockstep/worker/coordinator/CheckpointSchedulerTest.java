@@ -63,6 +63,7 @@ class CheckpointSchedulerTest {
                 List.of(),
                 Map.of());
         return new Heartbeats.Entry(
-                new WorkerStatus(worker, "", worker.host(), 1, false, MemoryStatus.UNKNOWN, List.of(replica)), 0);
+                new WorkerStatus(worker, "", worker.host(), 1, false, false, MemoryStatus.UNKNOWN, List.of(replica)),
+                0);
     }
 }

@@ -38,6 +38,7 @@ class ReplicaPlacementTest {
     }
 
     private static WorkerStatus createWorker(String zone, String machine, int port, boolean isSpare) {
-        return new WorkerStatus(new Address(machine, port), zone, machine, 1, isSpare, MemoryStatus.UNKNOWN, List.of());
+        return new WorkerStatus(
+                new Address(machine, port), zone, machine, 1, isSpare, false, MemoryStatus.UNKNOWN, List.of());
     }
 }

@@ -1,0 +1,145 @@
+package dev.lockstep.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LogMembershipTest {
+    private static final Duration SILENCE = Duration.ofSeconds(8);
+
+    private final TestCluster cluster = new TestCluster(1, 4);
+    private final SimulatedNode leaving = cluster.logMachines.getFirst();
+    private final List<BlobId> blobs = IntStream.range(0, 30)
+            .mapToObj(_ -> cluster.writeBlob(BlobKind.CHECKPOINT))
+            .toList();
+
+    @Test
+    void keepsThreeCopiesAfterGrowingFromOneLogNode() {
+        TestCluster small = new TestCluster(1, 1);
+        BlobId early = small.writeBlob(BlobKind.CHECKPOINT);
+
+        small.addLogNode();
+        small.addLogNode();
+        small.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(small.countCopies(early)).isEqualTo(3);
+        small.logMachines.get(0).kill();
+        small.logMachines.get(1).kill();
+        small.simulation.runFor(SILENCE);
+        assertThat(small.waitForFailure(small.client.getLogClient().write(new byte[1], BlobKind.INPUT)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void keepsADrainedNodeEmptyAfterSilenceAndRestarts() {
+        drainNode(leaving);
+
+        leaving.pause();
+        cluster.simulation.runFor(SILENCE);
+        leaving.resume();
+        cluster.simulation.runFor(SILENCE);
+        assertThat(getStatus(leaving).state()).isEqualTo(NodeStatus.State.DRAINED);
+
+        leaving.kill();
+        cluster.simulation.runFor(SILENCE);
+        cluster.getLeaderMachine().kill();
+        leaving.start();
+        cluster.simulation.runFor(SILENCE);
+        assertThat(getStatus(leaving).state()).isEqualTo(NodeStatus.State.DRAINED);
+        leaving.kill();
+        assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
+    }
+
+    @Test
+    void admitsADrainedNodeAgainOnAnEmptyDirectory() {
+        drainNode(leaving);
+        leaving.kill();
+        cluster.simulation.runFor(SILENCE);
+        leaving.getDisk().wipe();
+
+        leaving.start();
+
+        cluster.waitUntil(() -> cluster.logNodes.get(leaving.getAddress()).getBlobCount() > 0);
+    }
+
+    @Test
+    void drainsADeadNodeOnceTheOthersHaveAllCopies() {
+        leaving.kill();
+
+        drainNode(leaving);
+
+        assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
+    }
+
+    @Test
+    void refusesADrainWhileOnlyTwoOthersAreUp() {
+        SimulatedNode dead = cluster.logMachines.getLast();
+        dead.kill();
+        cluster.waitUntil(() -> getStatus(dead).state() == NodeStatus.State.DOWN);
+
+        assertThat(cluster.waitForFailure(cluster.client.drainLogNode(leaving.getAddress())))
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void doesNotReportADeadNodeAsDrainedWhileAnotherIsDown() {
+        cluster.addLogNode();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        leaving.kill();
+        cluster.logMachines.get(1).kill();
+        cluster.simulation.runFor(SILENCE);
+        cluster.waitFor(cluster.client.drainLogNode(leaving.getAddress()));
+        cluster.simulation.runFor(SILENCE);
+
+        assertThat(cluster.waitForFailure(cluster.client.drainLogNode(leaving.getAddress())))
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+
+        drainNode(cluster.logMachines.get(1));
+        drainNode(leaving);
+    }
+
+    @Test
+    void reportsNoAttributesOfANodeThatIsDown() {
+        SimulatedNode follower = cluster.getFollowerMachines().getFirst();
+        follower.kill();
+
+        cluster.waitUntil(() -> getStatus(follower).state() == NodeStatus.State.DOWN);
+
+        assertThat(getStatus(follower).attributes()).isEmpty();
+    }
+
+    @Test
+    void reportsUnverifiedBlobsUntilAnEmptiedNodeHasItsCopies() {
+        leaving.kill();
+        cluster.simulation.runFor(SILENCE.multipliedBy(2));
+        leaving.getDisk().wipe();
+        leaving.start();
+
+        cluster.waitUntil(() -> cluster.logMachines.stream()
+                .allMatch(machine -> getStatus(machine).state() == NodeStatus.State.UP
+                        && "0".equals(getStatus(machine).attributes().get("unverified_blob_count"))));
+
+        assertThat(cluster.logNodes.get(leaving.getAddress()).getBlobCount()).isPositive();
+    }
+
+    private void drainNode(SimulatedNode machine) {
+        cluster.waitUntil(() -> {
+            cluster.simulation.runFor(Duration.ofMillis(500));
+            return cluster.waitFor(cluster.client.drainLogNode(machine.getAddress()));
+        });
+    }
+
+    private NodeStatus getStatus(SimulatedNode machine) {
+        return cluster.getLeader().getNodes().stream()
+                .filter(node -> node.address().equals(machine.getAddress()))
+                .findFirst()
+                .orElseThrow();
+    }
+}
