@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import com.google.common.collect.MapMaker;
 import dev.lockstep.change.Utf8Text;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
@@ -43,7 +44,9 @@ public final class LockstepClient implements AutoCloseable {
     private final Connector connector;
     private final RequestChannels requests;
     private final Duration requestTimeout;
-    private final Map<TableDefinition, byte[]> defaultsByTable = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** Keyed by identity, since an entry must last as long as each of several equal definitions. */
+    private final Map<TableDefinition, byte[]> defaultsByTable = new MapMaker().weakKeys().makeMap();
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an HTTP producer is told stays true when its requests are delayed, pipelined or sent in pieces. */
 @Timeout(120)
@@ -42,6 +44,23 @@ class HttpProducerTest {
             upload.readUntil("timestamp");
         }
         assertThat(readIds()).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesARecreatedTableInAnOpenUpload(boolean hasProducer) throws IOException {
+        try (HttpSocket upload = new HttpSocket(http)) {
+            upload.sendHead(hasProducer ? createPath(1) : "/v1/transactions", 2 * createLine(1).length(), CLOSE_HEADER);
+            upload.sendText(createLine(1));
+            upload.readUntil("timestamp");
+            cluster.administrator.execute(
+                    "DROP TABLE %1$s CASCADE; CREATE TABLE %1$s (id bigint, balance int)".formatted(table));
+
+            upload.sendText(createLine(2));
+
+            assertThat(upload.readRemaining()).contains("timestamp");
+        }
+        assertThat(readIds()).containsExactly(2L);
     }
 
     @Test

@@ -43,6 +43,9 @@ final class TransactionUpload {
     private long sentTransactionCount;
     private boolean hasOpenChunks;
 
+    /** The oldest catalog version whose tables the reader may have cached. */
+    private long readerVersion;
+
     /** The entry that the current line repeats, if the line names a table that has been dropped or revoked since. */
     private @Nullable SequencedEntry original;
 
@@ -78,6 +81,10 @@ final class TransactionUpload {
         try {
             for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
                 input.startLine();
+                if (gateway.getCachedCatalog().getVersion() > readerVersion) {
+                    catalog = gateway.getCachedCatalog();
+                    reader = createReader();
+                }
                 if (reader.readTransaction(input)) {
                     builder.commitTransaction();
                 }
@@ -120,6 +127,7 @@ final class TransactionUpload {
     }
 
     private JsonTransactionReader createReader() {
+        readerVersion = catalog.getVersion();
         return new JsonTransactionReader(builder, this::resolveTable, this::sendFullBuilder);
     }
 
