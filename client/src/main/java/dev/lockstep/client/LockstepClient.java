@@ -14,10 +14,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -46,7 +44,8 @@ public final class LockstepClient implements AutoCloseable {
     private final Duration requestTimeout;
 
     /** Keyed by identity, since an entry must last as long as each of several equal definitions. */
-    private final Map<TableDefinition, byte[]> defaultsByTable = new MapMaker().weakKeys().makeMap();
+    private final Map<TableDefinition, byte[]> defaultsByTable =
+            new MapMaker().weakKeys().makeMap();
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(

@@ -4,11 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.gateway.server.GatewayServer;
+import dev.lockstep.transport.tls.ClusterCertificates;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A client gets the response to a refused request, although it has sent more than the gateway needed. */
 @Timeout(120)
@@ -19,7 +27,11 @@ class ConnectionCloseTest {
     private final TestCluster cluster = TestCluster.getShared();
 
     private static String sendAndReadAll(int port, String head, int paddingBytes) throws IOException {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        return sendAndReadAll(new Socket(InetAddress.getLoopbackAddress(), port), head, paddingBytes);
+    }
+
+    private static String sendAndReadAll(Socket socket, String head, int paddingBytes) throws IOException {
+        try (socket) {
             socket.getOutputStream().write((head + "x".repeat(paddingBytes)).getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
@@ -45,6 +57,24 @@ class ConnectionCloseTest {
                     .startsWith("HTTP/1.1 503");
             assertThat(sendAndReadAll(limited.getClientPort(), "", EXCESS_BYTES))
                     .contains("limit of 0 connections");
+        }
+    }
+
+    @Test
+    void answersARefusedTlsRequestWithUnreadInput(@TempDir Path directory) throws IOException {
+        SslContext serverContext = ClusterCertificates.create(directory.resolve("tls"), List.of("127.0.0.1"))
+                .createPublicServerContext();
+        var trust = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("tls/ca.pem").toFile())
+                .build();
+        try (GatewayServer server = TestCluster.startServer(cluster.gateways.getFirst(), serverContext, 100)) {
+            Socket socket = trust.context()
+                    .getSocketFactory()
+                    .createSocket(InetAddress.getLoopbackAddress(), server.getHttpPort());
+
+            assertThat(sendAndReadAll(socket, "GET /health HTTP/1.1\r\nx-padding: ", EXCESS_BYTES))
+                    .startsWith("HTTP/1.1 413");
         }
     }
 

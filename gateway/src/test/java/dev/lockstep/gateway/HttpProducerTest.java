@@ -50,7 +50,10 @@ class HttpProducerTest {
     @ValueSource(booleans = {false, true})
     void writesARecreatedTableInAnOpenUpload(boolean hasProducer) throws IOException {
         try (HttpSocket upload = new HttpSocket(http)) {
-            upload.sendHead(hasProducer ? createPath(1) : "/v1/transactions", 2 * createLine(1).length(), CLOSE_HEADER);
+            upload.sendHead(
+                    hasProducer ? createPath(1) : "/v1/transactions",
+                    2 * createLine(1).length(),
+                    CLOSE_HEADER);
             upload.sendText(createLine(1));
             upload.readUntil("timestamp");
             cluster.administrator.execute(

@@ -13,6 +13,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,6 +25,11 @@ class TextValuesTest {
     private final TestCluster cluster = TestCluster.getShared();
     private final LockstepClient client = cluster.administrator;
     private final String name = cluster.createAccounts();
+
+    @AfterEach
+    void dropTables() {
+        client.execute("DROP TABLE IF EXISTS %1$s, %1$s_wide CASCADE".formatted(name));
+    }
 
     private static void assertRefused(ThrowingCallable call, ErrorCode expectedCode) {
         assertThatThrownBy(call)

@@ -200,7 +200,7 @@ final class HttpExchange {
 
     private HttpResponse prepareResponse(HttpResponse response, String contentType) {
         isResponseStarted = true;
-        if (HttpUtil.is100ContinueExpected(request) && !body.isStarted()) {
+        if ((HttpUtil.is100ContinueExpected(request) && !body.isStarted()) || inbox.hasOverflowed()) {
             setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }
         response.headers().add(responseHeaders).set(HttpHeaderNames.CONTENT_TYPE, contentType);

@@ -46,17 +46,23 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     record Overflow() implements Item {}
 
     private final Channel channel;
+    private final long maxSharedBytes;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
     private volatile long queuedBytes;
     private volatile boolean isFull;
     private volatile boolean isDiscarding;
-    private boolean hasOverflowed;
+    private volatile boolean hasOverflowed;
     private Runnable inputEndListener = () -> {};
     private volatile boolean hasInputEnded;
     private boolean hasEnded;
 
     HttpInbox(Channel channel) {
+        this(channel, MAX_SHARED_BYTES);
+    }
+
+    HttpInbox(Channel channel, long maxSharedBytes) {
         this.channel = channel;
+        this.maxSharedBytes = maxSharedBytes;
     }
 
     /** Replaces the listener that runs once the client has ended its input, which is also how a disconnect shows. */
@@ -72,6 +78,10 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
             hasInputEnded = true;
             inputEndListener.run();
         }
+    }
+
+    boolean hasOverflowed() {
+        return hasOverflowed;
     }
 
     boolean hasInputEnded() {
@@ -147,7 +157,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
             enqueueItem(item);
             handleInputEnd();
         } else if (!hasOverflowed && !isDiscarding) {
-            if (SHARED_BYTES.get() > MAX_SHARED_BYTES && queuedBytes > SMALL_REQUEST_BYTES) {
+            if (SHARED_BYTES.get() > maxSharedBytes && queuedBytes > SMALL_REQUEST_BYTES) {
                 dropQueuedInput();
             } else {
                 enqueueItem(item);

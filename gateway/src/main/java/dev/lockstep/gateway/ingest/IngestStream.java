@@ -11,6 +11,7 @@ import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,6 +37,7 @@ public final class IngestStream {
     public static final long MAX_TRANSACTION_BYTES = 1L << 30;
 
     private static final int MAX_CHUNK_COUNT = 1 << 15;
+    private static final long MAX_UPLOAD_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final long WINDOW_BYTES = 2 << 20;
 
     /** Bounds the number of tiny entries in the window too. */
@@ -55,6 +57,7 @@ public final class IngestStream {
     private final IngestService service;
     private final @Nullable String producerId;
     private final long streamId;
+    private final boolean hasClientStream;
     private final @Nullable RetryResolver resolver;
     private final CommitListener listener;
     private final Deque<PendingEntry> entries = new ArrayDeque<>();
@@ -87,6 +90,7 @@ public final class IngestStream {
         this.producerId = producerId;
         this.streamId = client == null ? service.createStreamId() : client.id();
         this.resolver = producerId == null ? null : new RetryResolver(service, producerId, streamId, client);
+        this.hasClientStream = client != null;
         this.nextSequence = firstSequence;
         this.listener = listener;
         this.loginVersion = service.catalogs.getCatalog().getVersion();
@@ -182,6 +186,8 @@ public final class IngestStream {
     private CompletableFuture<?> addSegment(
             ValidSegment segment, boolean isLast, @Nullable LockstepException validationFailure) {
         PendingEntry entry = openEntry != null ? openEntry : new PendingEntry(nextSequence);
+        entry.lastChunkMillis = service.environment.getClock().getMonotonicMillis();
+        entry.firstChunkMillis = entry == openEntry ? entry.firstChunkMillis : entry.lastChunkMillis;
         entry.sizeBytes += segment.bytes().length;
         LockstepException violation = findViolation(entry, segment, isLast);
         if (violation != null) {
@@ -392,14 +398,24 @@ public final class IngestStream {
             case EntryOutcome.StaleCatalog(long version) ->
                 requiredCatalogVersion = Math.max(requiredCatalogVersion, version);
             case EntryOutcome.Refused refused -> entry.refusal = refused.toException();
-            case EntryOutcome.Expired _ ->
-                entry.refusal = new LockstepException(
-                        ErrorCode.TIMEOUT, "the transaction's first chunks expired before its commit");
+            case EntryOutcome.Expired _ -> entry.refusal = describeExpiry(entry);
         }
         if (entry.outcome == null && state == State.SUBMITTING) {
             state = State.DRAINING;
         }
         advance();
+    }
+
+    /** A slow upload fails again if it is repeated, unless its sender has kept the chunks or can read them anew. */
+    private LockstepException describeExpiry(PendingEntry entry) {
+        long uploadMillis = entry.lastChunkMillis - entry.firstChunkMillis;
+        return uploadMillis >= MAX_UPLOAD_MILLIS && !hasClientStream && entry.sourceId == null
+                ? LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the transaction's upload took %d ms, above the limit of %d ms",
+                        uploadMillis,
+                        MAX_UPLOAD_MILLIS)
+                : new LockstepException(ErrorCode.TIMEOUT, "the transaction's first chunks expired before its commit");
     }
 
     private void transitionToResolving() {

@@ -49,6 +49,11 @@ final class PendingEntry {
 
     long sizeBytes;
 
+    /** The monotonic times at which the first and the latest chunk arrived. */
+    long firstChunkMillis;
+
+    long lastChunkMillis;
+
     /** The bytes that count against the stream's window until the acknowledgment. */
     long windowBytes;
 
