@@ -142,6 +142,7 @@ public final class ConnectorSupervisor {
         } else {
             connector = definition.system().equals("kafka") ? new KafkaSource(context) : new PostgresSource(context);
         }
-        return ConnectorTask.start(context, connector);
+        return ConnectorTask.start(
+                context, connector, () -> StatusTable.checkLease(cluster, definition.id(), gatewayName));
     }
 }

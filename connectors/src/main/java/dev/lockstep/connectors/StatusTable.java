@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.gateway.status.ConnectorStatus;
@@ -64,6 +65,13 @@ final class StatusTable {
     StatusTable(GatewayAccess cluster, String gatewayName) {
         this.cluster = cluster;
         this.gatewayName = gatewayName;
+    }
+
+    /** Throws unless a strict read shows that the gateway holds the connector's lease. Any thread may call it. */
+    static void checkLease(GatewayAccess cluster, int connectorId, String gatewayName) {
+        if (!new StatusTable(cluster, gatewayName).readLeases().isHeldBy(connectorId, gatewayName)) {
+            throw ConnectorException.createTransient("gateway=%s no longer holds the connector's lease", gatewayName);
+        }
     }
 
     /** Discards uncommitted changes, which were decided on earlier leases. */

@@ -58,6 +58,7 @@ public final class ConnectorCluster {
     private static final int TIMEOUT_SECONDS = 90;
 
     private final Path directory;
+    private final List<Address> addresses;
     private final NodeEnvironment gatewayEnvironment;
     private final GatewayAccess access;
     private final GatewayServer server;
@@ -66,7 +67,7 @@ public final class ConnectorCluster {
     public ConnectorCluster() {
         directory = Path.of("target", "cluster-" + UUID.randomUUID());
         NodeEnvironment sequencerEnvironment = startEnvironment(NodeRole.SEQUENCER);
-        List<Address> addresses = List.of(sequencerEnvironment.getNetwork().getLocalAddress());
+        addresses = List.of(sequencerEnvironment.getNetwork().getLocalAddress());
         SequencerConfiguration sequencing =
                 SequencerConfiguration.createDefault(addresses).withLogCopyCount(1);
         CoordinatorConfiguration coordination =
@@ -85,15 +86,7 @@ public final class ConnectorCluster {
                 startEnvironment(NodeRole.WORKER),
                 messenger -> new WorkerNode(messenger, addresses, describeNode(NodeRole.WORKER), shards));
         gatewayEnvironment = startEnvironment(NodeRole.GATEWAY);
-        access = startNode(gatewayEnvironment, messenger -> {
-            SequencerClient sequencer = new SequencerClient(messenger, addresses, describeNode(NodeRole.GATEWAY));
-            WorkerClient workers = new WorkerClient(messenger, sequencer);
-            return new GatewayAccess(
-                    gatewayEnvironment,
-                    new Gateway(gatewayEnvironment, sequencer, workers, PASSWORD),
-                    workers.getCoordinator());
-        });
-        waitUntil(() -> assertThat(access.gateway().isServing()).isTrue());
+        access = startGateway(gatewayEnvironment, describeNode(NodeRole.GATEWAY));
         ConnectorSupervisor.start(access, "gateway");
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = GatewayServer.start(
@@ -114,6 +107,29 @@ public final class ConnectorCluster {
                 throw new AssertionError("after %d s: %s".formatted(TIMEOUT_SECONDS, failure), failure);
             }
             LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+    }
+
+    public GatewayAccess getAccess() {
+        return access;
+    }
+
+    /** Starts another gateway, which runs no connectors. */
+    public GatewayAccess addGateway() {
+        String name = "gateway-" + UUID.randomUUID();
+        return startGateway(startEnvironment(name), new NodeDescriptor(name, NodeRole.GATEWAY, "", name));
+    }
+
+    /** Runs action while the gateway of the connectors hears nothing from the cluster. Their threads continue. */
+    public void runWhileDisconnected(Executable action) throws Throwable {
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        var _ = gatewayEnvironment.callOnEventLoop(() -> start.complete(true) && end.join());
+        start.join();
+        try {
+            action.execute();
+        } finally {
+            end.complete(true);
         }
     }
 
@@ -145,10 +161,25 @@ public final class ConnectorCluster {
         return http.send(request, HttpResponse.BodyHandlers.ofLines()).body();
     }
 
+    private GatewayAccess startGateway(NodeEnvironment environment, NodeDescriptor descriptor) {
+        GatewayAccess started = startNode(environment, messenger -> {
+            SequencerClient sequencer = new SequencerClient(messenger, addresses, descriptor);
+            WorkerClient workers = new WorkerClient(messenger, sequencer);
+            return new GatewayAccess(
+                    environment, new Gateway(environment, sequencer, workers, PASSWORD), workers.getCoordinator());
+        });
+        waitUntil(() -> assertThat(started.gateway().isServing()).isTrue());
+        return started;
+    }
+
     private NodeEnvironment startEnvironment(NodeRole role) {
+        return startEnvironment(role.name());
+    }
+
+    private NodeEnvironment startEnvironment(String name) {
         try {
             return NodeEnvironment.start(
-                    NodeOptions.forLoopback(0, directory.resolve(role.name()), "secret"), new SimpleMeterRegistry());
+                    NodeOptions.forLoopback(0, directory.resolve(name), "secret"), new SimpleMeterRegistry());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -16,9 +16,9 @@ public record PostgresDatabase(ConnectorContext context) {
     private static final int LOGIN_TIMEOUT_SECONDS = 10;
     private static final int SOCKET_TIMEOUT_MILLIS = 300_000;
 
-    /** The text formats that Lockstep reads and writes, durable commits, and an error instead of hidden rows. */
+    /** The text formats that Lockstep reads and writes, durable commits, no timeout, and an error instead of hidden rows. */
     private static final String SESSION_OPTIONS = "-c IntervalStyle=postgres -c standard_conforming_strings=on"
-            + " -c extra_float_digits=3 -c bytea_output=hex"
+            + " -c extra_float_digits=3 -c bytea_output=hex -c statement_timeout=0"
             + " -c synchronous_commit=on -c row_security=off -c default_transaction_isolation=read\\ committed";
 
     /** Converts the current row of a result. */
@@ -110,8 +110,13 @@ public record PostgresDatabase(ConnectorContext context) {
         dataSource.setDatabaseName(context.getOption("database"));
         dataSource.setUser(context.getOption("user"));
         dataSource.setPassword(context.getOption("password"));
-        dataSource.setSslMode(context.getOption("sslmode"));
+        String sslMode = context.getOption("sslmode");
+        dataSource.setSslMode(sslMode);
         if (!context.getOption("sslrootcert").isEmpty()) {
+            // Unlike libpq, the driver ignores the certificate in these modes.
+            if (sslMode.equals("prefer") || sslMode.equals("require")) {
+                dataSource.setSslMode("verify-ca");
+            }
             dataSource.setSslRootCert(context.getOption("sslrootcert"));
         }
         dataSource.setApplicationName(getInstanceName());

@@ -45,6 +45,7 @@ public final class ConnectorContext {
     }
 
     private static final long MAX_RUNNING_LAG_MILLIS = 5000;
+    private static final int MAX_MESSAGE_LENGTH = 4000;
 
     private final GatewayAccess cluster;
     private final CatalogConnector definition;
@@ -102,6 +103,13 @@ public final class ConnectorContext {
         }
     }
 
+    /** Throws if the connector has been altered or dropped. It waits for the newest catalog. */
+    public void checkUnaltered() {
+        if (!definition.equals(cluster.fetchCatalog().findConnector(definition.name()))) {
+            throw ConnectorException.createTransient("the connector was altered or dropped");
+        }
+    }
+
     public void reportSnapshotStart() {
         status = new Status(State.SNAPSHOTTING, null, status.lastError(), status.currentAsOf());
     }
@@ -109,6 +117,11 @@ public final class ConnectorContext {
     /** Reports a position through which everything is durable. */
     public void reportPosition(String position) {
         status = new Status(State.RUNNING, position, status.lastError(), status.currentAsOf());
+    }
+
+    /** Reports the durable position of an attempt that is about to fail. */
+    public void reportStoppedPosition(String position) {
+        status = new Status(status.state(), position, status.lastError(), status.currentAsOf());
     }
 
     /** Reports a timestamp before which all changes have been copied. A source's writer does this for it. */
@@ -125,10 +138,11 @@ public final class ConnectorContext {
         status = new Status(state, status.position(), redactSecrets(message), status.currentAsOf());
     }
 
-    /** Removes the password, and the characters that a text column cannot hold. */
+    /** Removes the password, and the characters that a text column cannot hold. It shortens a message that quotes a long input. */
     public String redactSecrets(String message) {
         String password = lastPassword;
-        return (password.isEmpty() ? message : message.replace(password, "***")).replaceAll("[\\p{Cc}\\p{Cs}]", " ");
+        String redacted = password.isEmpty() ? message : message.replace(password, "***");
+        return Ascii.truncate(redacted, MAX_MESSAGE_LENGTH, "...").replaceAll("[\\p{Cc}\\p{Cs}]", " ");
     }
 
     Status getStatus() {

@@ -26,13 +26,15 @@ public final class ConnectorTask {
 
     private final ConnectorContext context;
     private final Connector connector;
+    private final Runnable leaseCheck;
     private final Thread thread;
     private volatile boolean isStopped;
 
     /** Grows while snapshots fail, since each attempt may then copy whole tables. */
     private Duration permanentRetryDelay = MIN_PERMANENT_RETRY_DELAY;
 
-    private ConnectorTask(ConnectorContext context, Connector connector) {
+    private ConnectorTask(ConnectorContext context, Connector connector, Runnable leaseCheck) {
+        this.leaseCheck = leaseCheck;
         this.context = context;
         this.connector = connector;
         this.thread = Thread.ofPlatform()
@@ -41,8 +43,9 @@ public final class ConnectorTask {
                 .unstarted(this::runAttempts);
     }
 
-    public static ConnectorTask start(ConnectorContext context, Connector connector) {
-        ConnectorTask task = new ConnectorTask(context, connector);
+    /** leaseCheck runs before each attempt and prevents it by throwing, since an attempt ends other gateways' sessions. */
+    public static ConnectorTask start(ConnectorContext context, Connector connector, Runnable leaseCheck) {
+        ConnectorTask task = new ConnectorTask(context, connector, leaseCheck);
         task.thread.start();
         return task;
     }
@@ -78,6 +81,7 @@ public final class ConnectorTask {
 
     private void runAttempt() throws InterruptedException {
         try {
+            leaseCheck.run();
             connector.runAttempt();
         } catch (IOException | SQLException | RuntimeException failure) {
             if (!isStopped) {

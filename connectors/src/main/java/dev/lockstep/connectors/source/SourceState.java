@@ -95,10 +95,12 @@ public final class SourceState {
 
     /** Returns whether an operator has requested a snapshot, or one is unfinished. */
     public boolean isSnapshotRequired() {
-        return !isGapAccepted()
-                && (isHidden()
-                        || source.getRevision(Request.RESNAPSHOT)
-                                > requireNonNullElse(writer.getPosition(HANDLED_REVISION), 0L));
+        return !isGapAccepted() && (isHidden() || hasUnhandledRevision(source.getRevision(Request.RESNAPSHOT)));
+    }
+
+    /** Returns whether the connector has reached revision since its tables last became available. */
+    public boolean hasUnhandledRevision(long revision) {
+        return revision > requireNonNullElse(writer.getPosition(HANDLED_REVISION), 0L);
     }
 
     /** Returns whether an operator has decided to continue after the saved gap. */
@@ -141,6 +143,8 @@ public final class SourceState {
      * tables are unavailable and every attempt fails in the same way until an operator decides.
      */
     public ConnectorException saveGap(String cause) {
+        // An ACCEPT GAP or RESNAPSHOT of a later revision precedes this gap, but would count as the decision on it.
+        context.checkUnaltered();
         String message = "%s; to continue, run ALTER SOURCE %s %s"
                 .formatted(
                         cause, SqlText.quoteIdentifier(source.name()), source.isMirror() ? "RESNAPSHOT" : "ACCEPT GAP");

@@ -17,6 +17,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,11 @@ public final class SourceWriter implements AutoCloseable {
     /** Returns a position as of the last committed transaction, which may not be saved yet. */
     public @Nullable Long getPosition(String name) {
         return positions.get(name);
+    }
+
+    /** Returns all positions as of the last committed transaction. */
+    public Map<String, Long> getPositions() {
+        return Collections.unmodifiableMap(positions);
     }
 
     /** Returns the saved positions, including those of this package, and reports the lag that they imply. */
@@ -262,7 +268,9 @@ public final class SourceWriter implements AutoCloseable {
 
     private ValidSegment createSegment(int transactionCount, ChangeSegment segment) {
         checkActive();
-        return new ValidSegment(segment.getBytes(), transactionCount, tables);
+        ValidSegment validSegment = new ValidSegment(segment.getBytes(), transactionCount, tables);
+        // The cached catalog may not show the drop yet, so the segment is also checked against the one of its commit.
+        return context == null ? validSegment : validSegment.withSource(sourceId);
     }
 
     private void checkActive() {

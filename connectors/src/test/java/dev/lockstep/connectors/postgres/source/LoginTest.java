@@ -33,6 +33,13 @@ final class LoginTest extends MirrorFixture {
                 .formatted(
                         getOptions(server.getPort(), "reader"), untrusted.resolve(ClusterCertificates.AUTHORITY_FILE)));
         waitForState("retrying", "SSL error");
+        for (String mode : List.of("require", "prefer")) {
+            executeLocally("ALTER SOURCE $t SET (sslmode = 'disable')");
+            waitForState("failed", "no pg_hba.conf entry");
+            executeLocally("ALTER SOURCE $t SET (sslmode = '%s')".formatted(mode));
+            waitForState("retrying", "SSL error");
+        }
+        executeLocally("ALTER SOURCE $t SET (sslmode = 'verify-full')");
         executeLocally("ALTER SOURCE $t SET (sslrootcert = '%s')"
                 .formatted(trusted.resolve(ClusterCertificates.AUTHORITY_FILE)));
         waitForState("failed", "password authentication failed");
