@@ -35,6 +35,9 @@ public record CatalogConnector(
     /** A random value that distinguishes the connector in the external system. */
     public static final String INSTANCE_ID = "instance_id";
 
+    /** The revision at which a mirrored table last got a retention that may keep rows which had expired. */
+    public static final String RETENTION_REVISION = "retention_revision";
+
     /** What an ALTER asks of a connector. Each ALTER gets the next revision number, and is also a {@code RETRY}. */
     public enum Request {
         RETRY,
@@ -83,6 +86,20 @@ public record CatalogConnector(
     /** Returns the revision of the last ALTER that made request, or 0. */
     public long getRevision(Request request) {
         return Long.parseLong(options.getOrDefault(request.getOptionName(), "0"));
+    }
+
+    /** Returns the value of {@link #RETENTION_REVISION}, or 0. */
+    public long getRetentionRevision() {
+        return Long.parseLong(options.getOrDefault(RETENTION_REVISION, "0"));
+    }
+
+    /** Returns the connector with its next revision, which it also stores in the option {@code optionName}. */
+    public CatalogConnector withNextRevision(String optionName) {
+        Map<String, String> newOptions = new TreeMap<>(options);
+        String revision = Long.toString(getRevision(Request.RETRY) + 1);
+        newOptions.put(Request.RETRY.getOptionName(), revision);
+        newOptions.put(optionName, revision);
+        return withOptions(newOptions);
     }
 
     public CatalogConnector withOptions(Map<String, String> newOptions) {

@@ -7,16 +7,16 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogConnector.Direction;
 import dev.lockstep.plan.catalog.CatalogConnector.Request;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
+import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterOptions;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Applies CREATE and ALTER of sources and sinks to a catalog. Both also add the missing {@link ConnectorTable}s. */
 final class ConnectorBinder {
@@ -79,12 +79,25 @@ final class ConnectorBinder {
                     "Kafka source \"%s\" has no snapshot; to read its topic again, drop it, truncate its tables and create it",
                     change.name());
         }
-        Map<String, String> options =
-                new HashMap<>(ConnectorOptions.alterOptions(connector, change.options(), change.resetNames()));
-        String revision = Long.toString(connector.getRevision(Request.RETRY) + 1);
-        options.put(Request.RETRY.getOptionName(), revision);
-        options.put(alter.request().getOptionName(), revision);
-        return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(connector.withOptions(options));
+        CatalogConnector altered = connector
+                .withOptions(ConnectorOptions.alterOptions(connector, change.options(), change.resetNames()))
+                .withNextRevision(alter.request().getOptionName());
+        return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(altered);
+    }
+
+    /** Makes the source that mirrors a table copy it again, unless the new retention drops every row that the old one did. */
+    static void recordRetentionChange(Catalog catalog, CatalogTable altered, Catalog.Builder next) {
+        TableRetention previous = catalog.getTable(altered.id()).retention();
+        TableRetention current = altered.retention();
+        if (previous != null
+                && (current == null
+                        || current.columnIndex() != previous.columnIndex()
+                        || !current.zone().equals(previous.zone())
+                        || current.period().compareTo(previous.period()) > 0)) {
+            CatalogConnector.findMirror(catalog, altered.id())
+                    .ifPresent(
+                            source -> next.putConnector(source.withNextRevision(CatalogConnector.RETENTION_REVISION)));
+        }
     }
 
     private static Direction getDirection(ObjectKind kind) {

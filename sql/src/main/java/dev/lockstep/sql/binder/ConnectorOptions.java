@@ -25,7 +25,10 @@ final class ConnectorOptions {
 
     /** Stored with the options, but not settable. */
     private static final ImmutableSet<String> INTERNAL_NAMES = Stream.concat(
-                    Stream.of(CatalogConnector.INSTANCE_ID, CatalogConnector.ENCRYPTED_PASSWORD),
+                    Stream.of(
+                            CatalogConnector.INSTANCE_ID,
+                            CatalogConnector.ENCRYPTED_PASSWORD,
+                            CatalogConnector.RETENTION_REVISION),
                     Arrays.stream(CatalogConnector.Request.values()).map(CatalogConnector.Request::getOptionName))
             .collect(ImmutableSet.toImmutableSet());
 

@@ -187,9 +187,11 @@ final class SchemaBinder {
                         options.takeDuration(HISTORY_RETENTION), CatalogView.DEFAULT_HISTORY_RETENTION));
         };
         options.checkAllTaken();
-        return createChange(
-                "ALTER " + alter.kind().getKeywords(),
-                catalog.buildNextVersion().putRelation(altered));
+        Catalog.Builder next = catalog.buildNextVersion().putRelation(altered);
+        if (altered instanceof CatalogTable table) {
+            ConnectorBinder.recordRetentionChange(catalog, table, next);
+        }
+        return createChange("ALTER " + alter.kind().getKeywords(), next);
     }
 
     private Statement createConnector(CreateConnector create) {

@@ -60,6 +60,7 @@ final class CatalogVerifier {
     private final Map<List<Partition>, Long> lsnsByPartitions = new HashMap<>();
 
     private final Map<String, PartitionVerifier> partitionVerifiers = new HashMap<>();
+    private final Map<String, LabelVerifier> labelVerifiers = new HashMap<>();
 
     /** Verified table values that await the end of the open transaction. */
     private Map<String, Long> uncommittedValues = Map.of();
@@ -92,6 +93,7 @@ final class CatalogVerifier {
         xids.add(xid);
     }
 
+    /** Notes a transaction that has left a table empty by truncating it. */
     void addTruncation(String tableName, int xid) {
         getPartitionVerifier(tableName).recordTruncation(xid);
     }
@@ -102,6 +104,15 @@ final class CatalogVerifier {
         getPartitionVerifier(tableName).recordChange(relation.oid());
     }
 
+    /** Notes the transaction of the first change under a description. */
+    void addWriter(String tableName, Relation relation, int xid) {
+        getPartitionVerifier(tableName).recordWriter(relation.oid(), xid);
+    }
+
+    LabelVerifier getLabelVerifier(TableMapping mapping) {
+        return labelVerifiers.computeIfAbsent(mapping.table().name(), _ -> new LabelVerifier(mapping));
+    }
+
     /**
      * Verifies the committed transactions. Returns false if that needs more of the stream and canWait allows it.
      *
@@ -109,13 +120,31 @@ final class CatalogVerifier {
      * @throws ConnectorException if a transaction does not become visible
      */
     boolean verifyCatalog(boolean canWait) throws SQLException {
-        if (verifiedSequence == writer.getSequence() && relationsByTableName.isEmpty()) {
-            return true;
-        }
-        Probe probe = awaitVisibility();
+        return (verifiedSequence == writer.getSequence() && relationsByTableName.isEmpty())
+                || compareCatalog(awaitVisibility(), canWait);
+    }
+
+    /**
+     * Verifies like {@link #verifyCatalog(boolean)}, and returns a probe that sees exactly the transactions that the verified
+     * catalog reflects, or null if that needs more of the stream.
+     */
+    @Nullable
+    Probe verifyCatalogAtSnapshot() throws SQLException {
+        awaitVisibility();
+        connection.setAutoCommit(false);
+        PostgresDatabase.executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+        Probe probe = Probe.fetchProbe(connection);
+        boolean isVerified = compareCatalog(probe, true);
+        connection.setAutoCommit(true);
+        return isVerified ? probe : null;
+    }
+
+    private boolean compareCatalog(Probe probe, boolean canWait) throws SQLException {
         List<String> descriptions =
                 probe.hasCommitsSince(verifiedProbe) ? publication.fetchDescriptions() : verifiedDescriptions;
+        Probe laterProbe = probe;
         if (mappings.isEmpty() || !descriptions.equals(verifiedDescriptions)) {
+            laterProbe = Probe.fetchProbe(connection);
             List<TableMapping> newMappings = publication.mapTables(descriptions);
             for (TableMapping mapping : newMappings) {
                 checkColumns(mapping);
@@ -126,11 +155,10 @@ final class CatalogVerifier {
             adoptMappings(newMappings);
         }
         for (TableMapping mapping : mappings) {
-            if (!relationsByTableName.get(mapping.table().name()).stream().allMatch(mapping::isCompatible)) {
-                throw createFailure(
-                        mapping, "was written while it had other columns, partitions or another replica identity");
-            }
+            checkStreamedChanges(mapping, laterProbe);
         }
+        partitionVerifiers.values().forEach(PartitionVerifier::clearWriters);
+        labelVerifiers.values().forEach(LabelVerifier::clearLabels);
         xids.clear();
         relationsByTableName.clear();
         evidenceTimer = null;
@@ -175,6 +203,21 @@ final class CatalogVerifier {
         }
     }
 
+    /** probe was taken after the catalog that mapping describes. */
+    private void checkStreamedChanges(TableMapping mapping, Probe probe) {
+        SourceTable source = mapping.source();
+        if (!relationsByTableName.get(source.name()).stream().allMatch(mapping::isCompatible)) {
+            throw createFailure(
+                    mapping, "was written while it had other columns, partitions or another replica identity");
+        }
+        if (getPartitionVerifier(source.name()).wasWrittenByCreator(source.partitions(), probe)) {
+            throw createFailure(mapping, "has a new partition that the transaction which added it may have truncated");
+        }
+        if (!getLabelVerifier(mapping).hasOnlyCurrentLabels(source, probe)) {
+            throw createFailure(mapping, "was written with an enum label that may have been renamed since");
+        }
+    }
+
     private void checkColumns(TableMapping mapping) {
         if (hasChanged(TableValue.OID, mapping) || hasChanged(TableValue.FINGERPRINT, mapping)) {
             throw DivergenceException.createGap(
@@ -198,8 +241,22 @@ final class CatalogVerifier {
                             .needsCast(mapping.table().columns().get(index).type()))) {
                 throw createFailure(mapping, "has char(n) or real values that release 0.1.0 has copied incorrectly");
             }
-        } else if (findPrefixLength(source.labels().size(), source::describeBindings, bindingsHash) < 0) {
+        } else {
+            checkBindings(mapping, bindingsHash);
+        }
+    }
+
+    private void checkBindings(TableMapping mapping, long bindingsHash) {
+        SourceTable source = mapping.source();
+        int knownCount = findPrefixLength(source.labels().size(), source::describeBindings, bindingsHash);
+        Long versionsHash = getVerifiedValue(TableValue.LABELS, mapping);
+        if (knownCount < 0
+                || (versionsHash != null
+                        && versionsHash != Positions.hashText(source.describeLabelVersions(knownCount)))) {
             throw createFailure(mapping, "has a renamed column or enum label or an altered type, or was detached");
+        }
+        if (source.labels().stream().skip(knownCount).anyMatch(SourceTable.Label::isNested)) {
+            throw createFailure(mapping, "has a new enum label inside a domain, range or composite type");
         }
     }
 
@@ -209,13 +266,10 @@ final class CatalogVerifier {
         if (known.equals(current)) {
             return true;
         }
-        long changeLsn =
-                lsnsByPartitions.merge(current, Probe.fetchProbe(connection).flushedLsn(), Math::min);
         PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
         if ((verifiedProbe == null
-                        || verifier.haveKeptRows(
-                                known, current, verifiedProbe.getHorizonXid(), receivedLsn >= changeLsn))
-                && verifier.wereAddedEmpty(listAdded(known, current), xids)) {
+                        || verifier.haveKeptRows(known, current, verifiedProbe.getHorizonXid(), isCaughtUp(current)))
+                && verifier.wereAddedEmpty(listAdded(known, current))) {
             return true;
         }
         checkCanWait(mapping, canWait, "may have gained or lost rows with an attached, removed or truncated partition");
@@ -228,11 +282,22 @@ final class CatalogVerifier {
         if (source.isListed()
                 || !hasChanged(TableValue.FILE, mapping)
                 || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping))
-                || getPartitionVerifier(source.name()).hasOnlyLoggedWrites(source.getRootPartition(), verifiedProbe)) {
+                || getPartitionVerifier(source.name())
+                        .hasOnlyLoggedWrites(
+                                source.getRootPartition(),
+                                verifiedProbe,
+                                isCaughtUp(List.of(source.getRootPartition())))) {
             return true;
         }
         checkCanWait(mapping, canWait, "was rewritten, and may have been written while it was UNLOGGED");
         return false;
+    }
+
+    /** Returns whether every transaction before the change that has led to these files has arrived. */
+    private boolean isCaughtUp(List<Partition> partitions) throws SQLException {
+        return receivedLsn
+                >= lsnsByPartitions.merge(
+                        partitions, Probe.fetchProbe(connection).flushedLsn(), Math::min);
     }
 
     private void checkCanWait(TableMapping mapping, boolean canWait, String change) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
-import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.nio.ByteBuffer;
@@ -14,11 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /** Reads a replication slot, sends the verified transactions, and measures how far they are behind the upstream. */
 final class ChangeStream {
@@ -27,7 +22,6 @@ final class ChangeStream {
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
     private static final Duration IDLE_POSITION_INTERVAL = Duration.ofSeconds(1);
-    private static final int WAL_PAGE_BYTES = 8192;
     private static final int MAX_PROBE_COUNT = 10_000;
 
     /** Bounds the share of time in which the upstream runs the catalog query, unless segments fill up. */
@@ -39,14 +33,16 @@ final class ChangeStream {
     private final CatalogVerifier catalog;
     private final HistoryVerifier history;
     private final PgoutputDecoder decoder;
+    private final TransactionMerger merger;
     private final IntervalTimer idlePositionTimer = new IntervalTimer(IDLE_POSITION_INTERVAL);
 
     /** The source is current as of a timestamp once the stream has reached the LSN. */
     private final NavigableMap<Long, Long> timestampsByLsn = new TreeMap<>();
 
-    /** A probe that covers the upstream's latest commit. */
+    /** The first probe that has seen the upstream's latest commit. */
     private @Nullable Probe commitProbe;
 
+    private long flushedLsn;
     private long receivedLsn;
     private long nextSendNanos = System.nanoTime();
 
@@ -62,29 +58,34 @@ final class ChangeStream {
         this.catalog = catalog;
         this.history = history;
         decoder = new PgoutputDecoder(context.getCluster(), writer, new SourceState(context, writer), catalog, history);
+        merger = decoder.getMerger();
     }
 
     /** Returns only if the thread is interrupted, or if the stream is behind and delivers nothing for stallTimeout. */
     void copyChanges(Connection replication, String slotName, Duration stallTimeout) throws SQLException {
         connection.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
         writer.setSendCheck(this::verifyCatalog);
-        PGReplicationStream stream = startStream(replication, slotName);
+        ReplicationStream stream =
+                new ReplicationStream(replication, slotName, context.getOption("publication"), decoder::isCopied);
         IntervalTimer probeTimer = new IntervalTimer(PROBE_INTERVAL);
         long stalledProbeCount = 0;
         while (!Thread.currentThread().isInterrupted()
                 && stalledProbeCount * PROBE_INTERVAL.toMillis() < stallTimeout.toMillis()) {
             long previousLsn = receivedLsn;
-            ByteBuffer message = readMessage(stream);
+            ByteBuffer message = stream.readMessage();
             if (message != null) {
-                decoder.applyMessage(message);
+                applyMessage(message);
             }
             if (!decoder.isInTransaction()) {
-                commitProgress(stream.getLastReceiveLSN().asLong());
+                commitProgress(stream.getReceivedLsn());
             }
             if (message == null || !decoder.isInTransaction()) {
                 sendIfDue();
             }
-            if (message != null || receivedLsn > previousLsn || timestampsByLsn.isEmpty()) {
+            if (message != null
+                    || receivedLsn > previousLsn
+                    || receivedLsn >= flushedLsn
+                    || timestampsByLsn.isEmpty()) {
                 stalledProbeCount = 0;
             }
             if (probeTimer.restartIfElapsed()) {
@@ -95,40 +96,21 @@ final class ChangeStream {
         }
     }
 
-    /** Starts at the slot's confirmed LSN. The driver uses the status interval as the socket's timeout. */
-    private PGReplicationStream startStream(Connection replication, String slotName) throws SQLException {
-        return replication
-                .unwrap(PGConnection.class)
-                .getReplicationAPI()
-                .replicationStream()
-                .logical()
-                .withSlotName(slotName)
-                .withSlotOption("proto_version", 1)
-                .withSlotOption("publication_names", SqlText.quoteIdentifier(context.getOption("publication")))
-                .withStatusInterval((int) NETWORK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .withAutomaticFlush(false)
-                .start();
-    }
-
-    /**
-     * Returns null if the socket stays empty for a millisecond. The driver also returns null after a timeout in the middle
-     * of a message, and would then parse the rest as a new one.
-     */
-    private static @Nullable ByteBuffer readMessage(PGReplicationStream stream) throws SQLException {
-        IntervalTimer timer = new IntervalTimer(NETWORK_TIMEOUT);
-        ByteBuffer message = stream.readPending();
-        if (message == null && timer.restartIfElapsed()) {
-            throw ConnectorException.createTransient(
-                    "a replication message is incomplete after %d s", NETWORK_TIMEOUT.toSeconds());
+    private void applyMessage(ByteBuffer message) throws SQLException {
+        PgoutputDecoder.Begin begin = merger.isMerging() ? PgoutputDecoder.Begin.peekMessage(message) : null;
+        if (begin != null) {
+            merger.commitBefore(begin);
+            commitProgress(receivedLsn);
         }
-        return message;
+        decoder.applyMessage(message);
     }
 
     private void commitProgress(long lsn) {
         receivedLsn = Math.max(receivedLsn, lsn);
         catalog.setReceivedLsn(receivedLsn);
         history.advanceTo(receivedLsn);
-        if (!history.isVerified()) {
+        merger.commitAt(receivedLsn);
+        if (!history.isVerified() || merger.isMerging()) {
             return;
         }
         catalog.commitTableValues();
@@ -144,8 +126,10 @@ final class ChangeStream {
 
     private void sendIfDue() throws SQLException {
         long startNanos = System.nanoTime();
-        if (writer.isIdle() && writer.getBuilder().getTransactionCount() > 0 && startNanos - nextSendNanos >= 0) {
-            boolean isVerified = catalog.verifyCatalog(true);
+        boolean needsBoundary = merger.needsBoundary() && !decoder.isInTransaction();
+        if ((needsBoundary || (writer.isIdle() && writer.getBuilder().getTransactionCount() > 0))
+                && startNanos - nextSendNanos >= 0) {
+            boolean isVerified = needsBoundary ? verifyBoundary() : catalog.verifyCatalog(true);
             long endNanos = System.nanoTime();
             nextSendNanos =
                     endNanos + Math.min(IDLE_TO_VERIFICATION_RATIO * (endNanos - startNanos), PROBE_INTERVAL.toNanos());
@@ -153,6 +137,14 @@ final class ChangeStream {
                 writer.sendIfIdle();
             }
         }
+    }
+
+    private boolean verifyBoundary() throws SQLException {
+        Probe boundary = catalog.verifyCatalogAtSnapshot();
+        if (boundary != null) {
+            merger.setBoundary(boundary);
+        }
+        return boundary != null;
     }
 
     private void verifyCatalog() {
@@ -163,27 +155,24 @@ final class ChangeStream {
         }
     }
 
-    /** An open transaction may leave the log flushed up to the middle of a record, which the stream cannot reach. */
     private void probeUpstream() throws SQLException {
         long timestamp = context.getCluster().gateway().getPublishedTimestamp();
         Probe probe = Probe.fetchProbe(connection);
-        if (commitProbe == null || probe.hasCommitsSince(commitProbe) || probe.flushedLsn() % WAL_PAGE_BYTES != 0) {
+        flushedLsn = probe.flushedLsn();
+        merger.addProbe(probe);
+        if (commitProbe == null || probe.hasCommitsSince(commitProbe)) {
             commitProbe = probe;
         }
         if (timestampsByLsn.size() < MAX_PROBE_COUNT) {
-            timestampsByLsn.put(commitProbe.flushedLsn(), timestamp);
+            timestampsByLsn.put(commitProbe.findCoveringLsn(probe), probe.subtractReplayLag(timestamp));
         }
     }
 
-    /** Also asks for a keepalive, which has the server's position. */
-    private void confirmPosition(PGReplicationStream stream) throws SQLException {
-        LogSequenceNumber savedLsn = LogSequenceNumber.valueOf(
-                requireNonNull(writer.getSavedPositions().get(Positions.LSN)));
+    private void confirmPosition(ReplicationStream stream) throws SQLException {
+        long savedLsn = requireNonNull(writer.getSavedPositions().get(Positions.LSN));
         if (history.isVerified()) {
-            stream.setFlushedLSN(savedLsn);
-            stream.setAppliedLSN(savedLsn);
-            context.reportPosition(savedLsn.asString());
+            context.reportPosition(Positions.formatLsn(savedLsn));
         }
-        stream.forceUpdateStatus();
+        stream.sendStatus(history.isVerified() ? savedLsn : 0);
     }
 }

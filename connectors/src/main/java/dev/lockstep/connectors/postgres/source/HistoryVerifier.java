@@ -1,6 +1,8 @@
 package dev.lockstep.connectors.postgres.source;
 
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
+import java.sql.SQLException;
 
 /**
  * Detects an upstream that was restored to an earlier state and has since written another log, on any timeline.
@@ -17,11 +19,17 @@ final class HistoryVerifier {
     private long repeatedCommitTime;
     private boolean isVerified;
 
-    HistoryVerifier(SourceWriter writer, long confirmedLsn, long flushedLsn) {
+    HistoryVerifier(SourceWriter writer, long confirmedLsn, Probe probe) {
         this.writer = writer;
         this.confirmedLsn = confirmedLsn;
         savedLsn = Positions.getValue(writer, Positions.LSN);
-        if (flushedLsn < savedLsn) {
+        if (probe.flushedLsn() < savedLsn) {
+            // A standby accepts connections before it has replayed as far as before its crash.
+            if (probe.isStandby()) {
+                throw ConnectorException.createTransient(
+                        "the standby has replayed its log through lsn=%s, but the source has applied it through lsn=%s",
+                        Positions.formatLsn(probe.flushedLsn()), Positions.formatLsn(savedLsn));
+            }
             throw createFailure();
         }
     }
@@ -30,9 +38,15 @@ final class HistoryVerifier {
         return isVerified;
     }
 
-    void addRepeatedTransaction(long endLsn, long commitTime) {
-        repeatedEndLsn = endLsn;
-        repeatedCommitTime = commitTime;
+    void addRepeatedTransaction(PgoutputDecoder.Commit commit) {
+        repeatedEndLsn = commit.endLsn();
+        repeatedCommitTime = commit.commitTime();
+    }
+
+    /** Completes the verification without the stream. Throws if the histories differ. */
+    void verifyFromSlot(ReplicationSlots slots, long generation, String publicationName) throws SQLException {
+        slots.peekLastCommit(generation, savedLsn, publicationName).ifPresent(this::addRepeatedTransaction);
+        advanceTo(savedLsn);
     }
 
     /** Notes that every transaction whose commit record starts before lsn has arrived. Throws if the histories differ. */

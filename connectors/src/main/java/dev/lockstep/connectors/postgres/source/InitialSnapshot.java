@@ -14,11 +14,13 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.read.SourceFreshness;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.ReplicationSlotInfo;
@@ -48,7 +50,8 @@ record InitialSnapshot(
         }
         GatewayAccess cluster = database.context().getCluster();
         database.context().reportSnapshotStart();
-        long startTimestamp = cluster.gateway().getPublishedTimestamp();
+        long publishedTimestamp = cluster.gateway().getPublishedTimestamp();
+        long startTimestamp = Probe.fetchProbe(connection).subtractReplayLag(publishedTimestamp);
         long lsn = importSnapshot(slots);
         List<TableMapping> mappings = lockTables();
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
@@ -75,12 +78,15 @@ record InitialSnapshot(
     /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
     private long importSnapshot(ReplicationSlots slots) throws SQLException {
         try (Connection replication = database.connectForReplication()) {
+            List<Long> obsoleteGenerations = slots.listGenerations();
             long generation = writer.getSequence();
             state.hideTables(REASON, false);
             writer.putPosition(Positions.SYSTEM_IDENTIFIER, ReplicationSlots.fetchSystemIdentifier(replication));
+            writer.putPosition(
+                    Positions.PUBLICATION, Positions.hashText(database.context().getOption("publication")));
             writer.commitTransaction(Positions.SLOT_GENERATION, generation);
             writer.saveCommitted();
-            slots.dropSlotsBelow(generation);
+            slots.dropSlots(obsoleteGenerations);
             ReplicationSlotInfo slot = replication
                     .unwrap(PGConnection.class)
                     .getReplicationAPI()
@@ -128,25 +134,45 @@ record InitialSnapshot(
                 .toList();
     }
 
-    /** The driver holds one row of a COPY at a time. */
+    /** The driver holds one row of a COPY at a time, so the server cuts long values and refuses large rows. */
     private void copyRows(TableMapping mapping, TableWriter target) throws SQLException {
         StringJoiner columns = new StringJoiner(", ");
+        List<String> unboundedValues = new ArrayList<>();
         List<SourceType> types = mapping.listBaseTypes();
         for (int index = 0; index < types.size(); index++) {
-            String column =
+            String value =
                     SqlText.quoteIdentifier(mapping.table().columns().get(index).name());
-            columns.add(
-                    types.get(index).isUnbounded()
-                            ? "left(%s::text, %d)".formatted(column, TableWriter.MAX_VALUE_BYTES + 1)
-                            : column);
+            if (types.get(index).isUnbounded()) {
+                // Unlike a cast, concat gives the text format of every type. IS NULL also holds for a row of NULLs.
+                value = "CASE num_nulls(%1$s) WHEN 0 THEN left(concat(%1$s), %2$d) END"
+                        .formatted(value, TableWriter.MAX_VALUE_BYTES + 1);
+                unboundedValues.add(value);
+            }
+            columns.add(value);
         }
         CopyOut copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyOut("COPY (SELECT %s FROM %s) TO STDOUT"
-                        .formatted(columns, database.qualifyName(mapping.table().name())));
+                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
+                        .formatted(
+                                columns,
+                                database.qualifyName(mapping.table().name()),
+                                formatSizeCheck(unboundedValues)));
         for (byte[] line; (line = copy.readFromCopy()) != null; ) {
             target.insertLine(line);
         }
+    }
+
+    /** Returns a predicate that holds, or raises an error whose text names the limit that the values exceed. */
+    private static String formatSizeCheck(List<String> values) {
+        if ((long) values.size() * TableWriter.MAX_VALUE_BYTES < TableWriter.MAX_ROW_BYTES) {
+            return "true";
+        }
+        return "(CASE WHEN %s <= %d THEN 'true' ELSE 'the copied values of a row exceed %2$d bytes' END)::boolean"
+                .formatted(
+                        values.stream()
+                                .map("coalesce(octet_length(%s), 0)::bigint"::formatted)
+                                .collect(Collectors.joining(" + ")),
+                        TableWriter.MAX_ROW_BYTES);
     }
 }

@@ -7,10 +7,10 @@ import dev.lockstep.connectors.postgres.source.SourceTable.Partition;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +23,16 @@ final class PartitionVerifier {
                 WHERE attrelid = ?::oid AND original.attname = 'ctid' AND a.attnum > 0 AND NOT a.attislocal
                     AND a.xmin = original.xmin AND a.cmin = original.cmin)""";
 
-    /** Selects a file's first row if it is newer than the row of a catalog table with the given OID column. */
-    private static final String FIRST_ROW_AFTER = """
-            r.ctid = '(0,1)' AND EXISTS (
-                SELECT FROM %s c WHERE c.%s = r.tableoid
-                    AND (age(r.xmin) < age(c.xmin) OR r.xmin = c.xmin AND r.cmin::text::bigint > c.cmin::text::bigint))""";
-
-    private static final String FIRST_ROW_AFTER_ATTACHMENT = FIRST_ROW_AFTER.formatted("pg_inherits", "inhrelid");
-    private static final String FIRST_ROW_AFTER_REWRITE = FIRST_ROW_AFTER.formatted("pg_class", "oid");
-
     private final Connection connection;
     private final String qualifiedTableName;
 
     /** The partitions that were empty when this attempt first saw them, and have had no streamed change since. */
     private final Set<Long> emptyOids = new HashSet<>();
 
-    /** The last streamed transaction that truncated the table, or 0. */
+    /** The oldest transaction that has changed each partition under a new description, since the last verification. */
+    private final Map<Long, Integer> writerXidsByOid = new HashMap<>();
+
+    /** The last streamed transaction whose last change of the table was a TRUNCATE, or 0. */
     private int truncationXid;
 
     PartitionVerifier(Connection connection, String qualifiedTableName) {
@@ -59,6 +53,25 @@ final class PartitionVerifier {
         emptyOids.remove(partitionOid);
     }
 
+    void recordWriter(long partitionOid, int xid) {
+        writerXidsByOid.merge(partitionOid, xid, Probe::getOlderXid);
+    }
+
+    void clearWriters() {
+        writerXidsByOid.clear();
+    }
+
+    /**
+     * Returns whether a partition may have been written by the transaction that created it. That transaction truncates it in
+     * place, which neither the stream nor the catalog shows. probe follows partitions.
+     */
+    boolean wasWrittenByCreator(List<Partition> partitions, Probe probe) {
+        return partitions.stream().anyMatch(partition -> {
+            Integer xid = writerXidsByOid.get(partition.oid());
+            return xid != null && probe.isWrittenSince(partition.attachmentXid(), xid);
+        });
+    }
+
     void recordTruncation(int xid) {
         truncationXid = xid;
     }
@@ -67,16 +80,18 @@ final class PartitionVerifier {
      * Returns true if an unpartitioned table's new file cannot hold writes that were made while it was UNLOGGED.
      *
      * @param verifiedProbe precedes the verification of the previous file, if this attempt has verified it
+     * @param isCaughtUp whether every transaction before the rewrite has arrived
      */
-    boolean hasOnlyLoggedWrites(Partition table, @Nullable Probe verifiedProbe) throws SQLException {
+    boolean hasOnlyLoggedWrites(Partition table, @Nullable Probe verifiedProbe, boolean isCaughtUp)
+            throws SQLException {
         if (queryBoolean(
                 "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ?::oid AND xmin::text = ?)",
                 table.oid(),
                 Integer.toUnsignedString(truncationXid))) {
-            return isEmpty(table) || findRowXid(table, FIRST_ROW_AFTER_REWRITE).isPresent();
+            return isEmpty(table);
         }
         return emptyOids.contains(table.oid())
-                ? isEmpty(table)
+                ? isCaughtUp && isEmpty(table)
                 : verifiedProbe != null && hasOldRow(table, verifiedProbe.getHorizonXid());
     }
 
@@ -104,11 +119,8 @@ final class PartitionVerifier {
         return true;
     }
 
-    /**
-     * Returns true if each new partition was created as one, has never had a row, or got its first row from a streamed
-     * transaction after its attachment.
-     */
-    boolean wereAddedEmpty(Collection<Partition> partitions, Set<Integer> streamedXids) throws SQLException {
+    /** Returns true if each new partition was created as one, or is empty. */
+    boolean wereAddedEmpty(Collection<Partition> partitions) throws SQLException {
         boolean hasAttachedSubtree = false;
         for (Partition partition : partitions) {
             hasAttachedSubtree |= !partition.hasFile() && !queryBoolean(CREATED_AS_PARTITION_QUERY, partition.oid());
@@ -118,7 +130,8 @@ final class PartitionVerifier {
             boolean wasEmpty = !partition.hasFile()
                     || (partition.fileNumber() == partition.oid()
                             && (isEmpty(partition)
-                                    || (!hasAttachedSubtree && hasOnlyStreamedRows(partition, streamedXids))));
+                                    || (!hasAttachedSubtree
+                                            && queryBoolean(CREATED_AS_PARTITION_QUERY, partition.oid()))));
             if (!wasEmpty) {
                 return false;
             }
@@ -134,37 +147,23 @@ final class PartitionVerifier {
                 partition.fileNumber());
     }
 
-    private boolean hasOnlyStreamedRows(Partition partition, Set<Integer> streamedXids) throws SQLException {
-        return queryBoolean(CREATED_AS_PARTITION_QUERY, partition.oid())
-                || findRowXid(partition, FIRST_ROW_AFTER_ATTACHMENT)
-                        .filter(streamedXids::contains)
-                        .isPresent();
-    }
-
-    /** VACUUM FULL and CLUSTER keep the rows' transaction ids. No old one outlasts TRUNCATE or an ALTER that rewrites values. */
+    /**
+     * VACUUM FULL and CLUSTER keep the rows' transaction ids. No old one outlasts TRUNCATE or an ALTER that rewrites values. It
+     * reads through the table, on which the user has privileges. The bounds avoid locking the other partitions.
+     */
     private boolean hasOldRow(Partition partition, int horizonXid) throws SQLException {
-        return findRowXid(
-                        partition,
-                        "r.ctid < '(64,0)' AND age(r.xmin) > age('%s'::xid)"
-                                .formatted(Integer.toUnsignedString(horizonXid)))
-                .isPresent();
-    }
-
-    /** Reads through the table, on which the user has privileges. The bounds avoid locking the other partitions. */
-    private Optional<Integer> findRowXid(Partition partition, String predicate) throws SQLException {
         List<String> bounds = queryRows(
                 connection,
                 "SELECT coalesce(pg_get_partition_constraintdef(?::oid), 'true') WHERE has_table_privilege(?::text, 'SELECT')",
                 row -> row.getString(1),
                 partition.oid(),
                 qualifiedTableName);
-        if (bounds.isEmpty()) {
-            return Optional.empty();
-        }
-        String query = "SELECT r.xmin::text::bigint FROM %s r WHERE r.tableoid = ?::oid AND %s AND %s LIMIT 1"
-                .formatted(qualifiedTableName, bounds.getFirst(), predicate);
-        return queryRows(connection, query, row -> (int) row.getLong(1), partition.oid()).stream()
-                .findFirst();
+        return !bounds.isEmpty()
+                && queryBoolean(
+                        "SELECT EXISTS (SELECT FROM %s r WHERE r.tableoid = ?::oid AND %s AND r.ctid < '(64,0)' AND age(r.xmin) > age(?::text::xid))"
+                                .formatted(qualifiedTableName, bounds.getFirst()),
+                        partition.oid(),
+                        Integer.toUnsignedString(horizonXid));
     }
 
     private boolean queryBoolean(String query, Object... parameters) throws SQLException {

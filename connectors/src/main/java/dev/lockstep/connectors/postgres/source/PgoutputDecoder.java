@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.postgres.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.source.BulkWriter;
@@ -8,7 +10,9 @@ import dev.lockstep.connectors.source.SourceWriter;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +20,31 @@ import org.jspecify.annotations.Nullable;
  * manual has the layouts under "Logical Replication Message Formats". Tables are matched by OID, not by name.
  */
 final class PgoutputDecoder {
-    private final TransactionSplitter transactions;
-    private final RecentRows recentRows;
+    /** The start of a transaction, whose commit record starts at commitLsn. */
+    record Begin(long commitLsn, int xid) {
+        /** Returns null for any other message. It leaves the message unread. */
+        static @Nullable Begin peekMessage(ByteBuffer message) {
+            return message.get(0) == 'B' ? new Begin(message.getLong(1), message.getInt(1 + 2 * Long.BYTES)) : null;
+        }
+    }
+
+    record Commit(long endLsn, long commitTime) {
+        /** Reads a Commit message after its type byte. */
+        static Commit readFrom(ByteBuffer message) {
+            message.get(); // flags
+            message.getLong(); // start of the commit record
+            return new Commit(message.getLong(), message.getLong());
+        }
+    }
+
+    private final TransactionMerger merger;
     private final CatalogVerifier catalog;
     private final HistoryVerifier history;
     private final Map<Integer, ReplicatedTable> tablesByOid = new HashMap<>();
+
+    /** The tables whose last change in the open transaction is a TRUNCATE. */
+    private final Set<String> truncatedTableNames = new HashSet<>();
+
     private boolean isInTransaction;
     private int xid;
 
@@ -35,8 +59,13 @@ final class PgoutputDecoder {
             HistoryVerifier history) {
         this.catalog = catalog;
         this.history = history;
-        transactions = new TransactionSplitter(writer, state, new BulkWriter(cluster, writer));
-        recentRows = new RecentRows(transactions, writer);
+        TransactionSplitter transactions = new TransactionSplitter(writer, state, new BulkWriter(cluster, writer));
+        RecentRows recentRows = new RecentRows(transactions, writer);
+        merger = new TransactionMerger(
+                transactions,
+                recentRows,
+                catalog.getMappings().stream()
+                        .anyMatch(mapping -> mapping.source().isPartitioned()));
         for (TableMapping mapping : catalog.getMappings()) {
             TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
             tablesByOid.put((int) mapping.source().oid(), new ReplicatedTable(cluster, mapping, target, recentRows));
@@ -47,11 +76,21 @@ final class PgoutputDecoder {
         return isInTransaction;
     }
 
+    TransactionMerger getMerger() {
+        return merger;
+    }
+
+    /** Returns whether a column of the stream's tuples of a table is copied. */
+    boolean isCopied(int tableOid, int sourceIndex) {
+        ReplicatedTable table = tablesByOid.get(tableOid);
+        return table != null && table.isCopied(sourceIndex);
+    }
+
     void applyMessage(ByteBuffer message) throws SQLException {
         char type = (char) message.get();
         switch (type) {
-            case 'B' -> beginTransaction(message);
-            case 'C' -> commitTransaction(message);
+            case 'B' -> beginTransaction(requireNonNull(Begin.peekMessage(message)));
+            case 'C' -> commitTransaction(Commit.readFrom(message));
             case 'R' -> applyRelation(Relation.readFrom(message));
             case 'I', 'U', 'D' -> applyChange(type, message);
             case 'T' -> applyTruncate(message);
@@ -62,25 +101,21 @@ final class PgoutputDecoder {
         }
     }
 
-    private void beginTransaction(ByteBuffer message) {
-        history.advanceTo(message.getLong());
-        message.getLong(); // commit time
-        xid = message.getInt();
+    private void beginTransaction(Begin begin) {
+        history.advanceTo(begin.commitLsn());
+        xid = begin.xid();
         isInTransaction = true;
     }
 
-    private void commitTransaction(ByteBuffer message) {
-        message.get(); // flags
-        message.getLong(); // start of the commit record
-        long endLsn = message.getLong();
-        long commitTime = message.getLong();
+    private void commitTransaction(Commit commit) {
         isInTransaction = false;
         if (history.isVerified()) {
             catalog.addTransaction(xid);
-            recentRows.endTransaction();
-            transactions.commitTransaction(endLsn, commitTime);
+            truncatedTableNames.forEach(name -> catalog.addTruncation(name, xid));
+            truncatedTableNames.clear();
+            merger.endTransaction(commit);
         } else {
-            history.addRepeatedTransaction(endLsn, commitTime);
+            history.addRepeatedTransaction(commit);
         }
     }
 
@@ -95,17 +130,46 @@ final class PgoutputDecoder {
 
     /** Ignores the publication's other tables. */
     private void applyChange(char type, ByteBuffer message) {
-        ReplicatedTable table = tablesByOid.get(message.getInt());
-        if (table != null && describedRelation != null) {
-            catalog.addRelation(table.getName(), describedRelation);
-        }
+        int oid = message.getInt();
+        ReplicatedTable table = tablesByOid.get(oid);
+        Relation relation = describedRelation;
         describedRelation = null;
-        if (table != null && history.isVerified()) {
+        if (table != null && relation != null) {
+            catalog.addRelation(table.getName(), relation);
+        }
+        if (!history.isVerified()) {
+            return;
+        }
+        if (relation != null) {
+            checkPublishedTable(relation, oid);
+        }
+        if (table != null) {
+            if (relation != null) {
+                catalog.addWriter(table.getName(), relation, xid);
+            }
+            truncatedTableNames.remove(table.getName());
             Tuple first = table.readTuple(message);
+            Tuple last = message.hasRemaining() ? table.readTuple(message) : first;
+            catalog.getLabelVerifier(table.getMapping()).recordRow(last, xid);
             switch (type) {
                 case 'I' -> table.applyInsert(first);
                 case 'D' -> table.applyDelete(first);
-                default -> table.applyUpdate(first, message.hasRemaining() ? table.readTuple(message) : first);
+                default -> table.applyUpdate(first, last);
+            }
+        }
+    }
+
+    /** Throws if a change of a mirrored table or its partition, which relation describes, has the OID of another table. */
+    private void checkPublishedTable(Relation relation, int publishedOid) {
+        if ((int) relation.oid() == publishedOid) {
+            return;
+        }
+        for (TableMapping mapping : catalog.getMappings()) {
+            SourceTable source = mapping.source();
+            if ((int) source.oid() != publishedOid
+                    && (source.oid() == relation.oid() || source.hasPartition(relation.oid()))) {
+                throw DivergenceException.createUnreported(
+                        source.name(), "was written while its changes were published as those of another table");
             }
         }
     }
@@ -117,7 +181,7 @@ final class PgoutputDecoder {
         for (int index = 0; index < tableCount; index++) {
             ReplicatedTable table = tablesByOid.get(message.getInt());
             if (table != null && history.isVerified()) {
-                catalog.addTruncation(table.getName(), xid);
+                truncatedTableNames.add(table.getName());
                 table.applyTruncate();
             }
         }

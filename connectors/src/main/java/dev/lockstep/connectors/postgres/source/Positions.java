@@ -19,6 +19,9 @@ final class Positions {
     static final String SLOT_GENERATION = "slot_generation";
     static final String SYSTEM_IDENTIFIER = "system_identifier";
 
+    /** A hash of the name of the publication through which the transactions were applied. */
+    static final String PUBLICATION = "publication";
+
     /** The end LSN and the commit time of the last applied transaction, or 0 after a snapshot. */
     static final String LAST_COMMIT_LSN = "last_commit_lsn";
 
@@ -30,6 +33,7 @@ final class Positions {
         FINGERPRINT,
         STRUCTURE,
         BINDINGS,
+        LABELS,
         COLUMNS,
         FILE,
         TOAST,
@@ -48,6 +52,8 @@ final class Positions {
                     hashText(source.describeStructure(source.partitions().size()));
                 case BINDINGS ->
                     hashText(source.describeBindings(source.labels().size()));
+                case LABELS ->
+                    hashText(source.describeLabelVersions(source.labels().size()));
                 case COLUMNS -> hashText(source.columnVersions());
                 case FILE -> source.fileNumber();
                 case TOAST -> source.toastOid();

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 
 /**
  * Mirrors tables through logical replication. The position is the log sequence number (LSN) through which every source
@@ -51,7 +52,9 @@ public final class PostgresSource implements Connector {
 
     @Override
     public void releaseResources() throws SQLException {
-        dropSlotsBelow(Long.MAX_VALUE);
+        try (Connection connection = database.connectExclusively()) {
+            new ReplicationSlots(connection, database.getInstanceName()).dropSlotsBelow(Long.MAX_VALUE);
+        }
     }
 
     /** Release 0.1.0 allowed two sources of one table. */
@@ -75,22 +78,38 @@ public final class PostgresSource implements Connector {
         if (state.isSnapshotRequired()) {
             new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
         }
+        long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
+        HistoryVerifier history = null;
         try (Connection replication = database.connectForReplication()) {
             checkIdentity(writer, ReplicationSlots.fetchSystemIdentifier(replication));
-            long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
             long confirmedLsn = slots.fetchConfirmedLsn(generation, Positions.getValue(writer, Positions.LSN));
-            HistoryVerifier history = new HistoryVerifier(
-                    writer, confirmedLsn, Probe.fetchProbe(connection).flushedLsn());
+            history = new HistoryVerifier(writer, confirmedLsn, Probe.fetchProbe(connection));
             slots.dropSlotsBelow(generation);
+            if (state.hasUnhandledRevision(context.getDefinition().getRetentionRevision())) {
+                throw new DivergenceException("a table lacks the rows that its former retention has dropped", false);
+            }
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
             catalog.verifyCatalog(false);
             new ChangeStream(context, connection, writer, catalog, history)
                     .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
+        } catch (DivergenceException divergence) {
+            // A restore can also cause any other divergence, whose snapshot would overwrite the lost transactions.
+            if (!divergence.needsOperator() && history != null && !history.isVerified() && hasSamePublication(writer)) {
+                connection.setNetworkTimeout(Runnable::run, 0);
+                history.verifyFromSlot(slots, generation, context.getOption("publication"));
+            }
+            throw divergence;
         }
         long timeoutSeconds = stallTimeout.toSeconds();
         stallTimeout = stallTimeout.multipliedBy(2);
         throw ConnectorException.createTransient(
                 "the upstream has commits, but its walsender has sent nothing for %d s", timeoutSeconds);
+    }
+
+    /** Another publication repeats other transactions, so it cannot verify the history. */
+    private boolean hasSamePublication(SourceWriter writer) {
+        Long savedHash = writer.getPosition(Positions.PUBLICATION);
+        return savedHash == null || savedHash == Positions.hashText(context.getOption("publication"));
     }
 
     private static void checkIdentity(SourceWriter writer, long systemIdentifier) {
@@ -119,13 +138,14 @@ public final class PostgresSource implements Connector {
             writer.saveCommitted();
             failure = ConnectorException.createTransient("%s; taking a new snapshot", cause);
         }
-        dropSlotsBelow(writer.getSequence());
-        return failure;
-    }
-
-    private void dropSlotsBelow(long generation) throws SQLException {
         try (Connection connection = database.connectExclusively()) {
-            new ReplicationSlots(connection, database.getInstanceName()).dropSlotsBelow(generation);
+            ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
+            List<Long> obsoleteGenerations = slots.listGenerations();
+            // This commit fails if another attempt has announced one of those slots since the divergence.
+            writer.commitPart();
+            writer.saveCommitted();
+            slots.dropSlots(obsoleteGenerations);
         }
+        return failure;
     }
 }

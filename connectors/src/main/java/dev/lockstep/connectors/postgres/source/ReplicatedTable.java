@@ -50,6 +50,14 @@ final class ReplicatedTable {
         return table.name();
     }
 
+    TableMapping getMapping() {
+        return mapping;
+    }
+
+    boolean isCopied(int sourceIndex) {
+        return targetColumns[sourceIndex] >= 0;
+    }
+
     /** Adopts the layout of the following tuples, and returns whether they can be converted. */
     boolean setRelation(Relation relation) {
         targetColumns = relation.columns().stream()

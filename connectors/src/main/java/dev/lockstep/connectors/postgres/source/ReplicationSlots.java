@@ -2,21 +2,25 @@ package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
+import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.runtime.SqlText;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * A source's slots. Each attempt at the snapshot has a slot of its own, named by the sequence number of the transaction
- * that announced it. Once a generation is announced, no lower one can commit its snapshot, so dropping lower
- * generations is safe for any attempt, however stale.
+ * that announced it. A slot that existed before a saved announcement can no longer commit its snapshot, so any attempt, however
+ * stale, may drop it. Those are the lower generations, and after a restore of the cluster also higher ones.
  */
 record ReplicationSlots(Connection connection, String instanceName) {
     private static final String OBJECT_IN_USE = "55006";
-    private static final int MAX_DROP_ATTEMPT_COUNT = 100;
-    private static final Duration DROP_RETRY_DELAY = Duration.ofMillis(50);
+    private static final int MAX_ATTEMPT_COUNT = 100;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     String getSlotName(long generation) {
         return instanceName + "_" + generation;
@@ -42,19 +46,50 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return confirmedLsns.getFirst();
     }
 
-    /** Retries while a terminated session has not released its slot yet. */
+    /** Returns the last commit between the slot's confirmed LSN and lsn, and leaves the slot where it is. */
+    Optional<PgoutputDecoder.Commit> peekLastCommit(long generation, long lsn, String publicationName)
+            throws SQLException {
+        return queryUnusedSlots(
+                        """
+                SELECT substring(data FROM 2)
+                FROM pg_logical_slot_peek_binary_changes(?, ?::pg_lsn, NULL, 'proto_version', '1', 'publication_names', ?)
+                WHERE get_byte(data, 0) = ascii('C') ORDER BY lsn DESC LIMIT 1""",
+                        row -> PgoutputDecoder.Commit.readFrom(ByteBuffer.wrap(row.getBytes(1))),
+                        getSlotName(generation),
+                        Positions.formatLsn(lsn),
+                        SqlText.quoteIdentifier(publicationName))
+                .stream()
+                .findFirst();
+    }
+
+    List<Long> listGenerations() throws SQLException {
+        return queryRows(connection, """
+                SELECT generation::bigint FROM pg_replication_slots, substring(slot_name FROM ?) AS generation
+                WHERE generation IS NOT NULL""", row -> row.getLong(1), "^" + instanceName + "_(\\d+)$");
+    }
+
     void dropSlotsBelow(long generation) throws SQLException {
+        dropSlots(listGenerations().stream().filter(other -> other < generation).toList());
+    }
+
+    void dropSlots(List<Long> generations) throws SQLException {
+        queryUnusedSlots(
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name::text = ANY (?)",
+                _ -> true,
+                (Object) generations.stream().map(this::getSlotName).toArray(String[]::new));
+    }
+
+    /** Retries while an ended session has not released its slot yet. */
+    private <T> List<T> queryUnusedSlots(String query, PostgresDatabase.RowReader<T> reader, Object... parameters)
+            throws SQLException {
         for (int attempt = 1; ; attempt++) {
             try {
-                queryRows(connection, """
-                        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-                        WHERE substring(slot_name from ?)::bigint < ?""", _ -> true, "^" + instanceName + "_(\\d+)$", generation);
-                return;
+                return queryRows(connection, query, reader, parameters);
             } catch (SQLException failure) {
-                if (!OBJECT_IN_USE.equals(failure.getSQLState()) || attempt == MAX_DROP_ATTEMPT_COUNT) {
+                if (!OBJECT_IN_USE.equals(failure.getSQLState()) || attempt == MAX_ATTEMPT_COUNT) {
                     throw failure;
                 }
-                LockSupport.parkNanos(DROP_RETRY_DELAY.toNanos());
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
     }

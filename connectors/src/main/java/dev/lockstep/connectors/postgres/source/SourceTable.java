@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.source;
 
+import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,8 +16,10 @@ import java.util.stream.Collectors;
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
  * @param toastOid 0 without a TOAST table; changes when ALTER rewrites the table, but not with TRUNCATE or VACUUM FULL
  * @param keyOid the key's constraint, which REINDEX CONCURRENTLY keeps, else its index, else 0
+ * @param keyColumnCount the number of the key's columns, including generated ones, which {@code columns} omits
  * @param isListed whether the publication names the table itself, which prevents SET UNLOGGED
  * @param partitions the partitions at every level, in the order of their attachment
+ * @param enumColumns the copied columns whose type is an enum or an array of one
  * @param labels the labels of the enums in the copied columns, in the order of their creation
  * @param hasChildren whether other tables inherit from it
  */
@@ -34,8 +37,21 @@ record SourceTable(
         long fileNumber,
         long toastOid,
         long keyOid,
+        int keyColumnCount,
         List<Partition> partitions,
-        List<String> labels) {
+        List<EnumColumn> enumColumns,
+        List<Label> labels) {
+    record EnumColumn(String name, long enumOid, boolean isArray) {}
+
+    /**
+     * A label of an enum.
+     *
+     * @param description its OID and name
+     * @param xid the transaction that added it or last renamed it
+     * @param isNested whether a copied column has the enum inside a domain, range or composite type
+     */
+    record Label(String description, long enumOid, String name, long xid, boolean isNested) {}
+
     /** {@code attachmentXid} is the transaction that attached it. A partition that has partitions has no file. */
     record Partition(long oid, long fileNumber, long attachmentXid) {
         boolean hasFile() {
@@ -46,6 +62,10 @@ record SourceTable(
     /** Returns the table's own storage in the form of a partition. */
     Partition getRootPartition() {
         return new Partition(oid, fileNumber, 0);
+    }
+
+    boolean hasPartition(long partitionOid) {
+        return partitions.stream().anyMatch(partition -> partition.oid() == partitionOid);
     }
 
     /** Describes the structure as it was with only the first partitionCount partitions. */
@@ -59,6 +79,11 @@ record SourceTable(
 
     /** Describes the bindings as they were with only the first labelCount labels. */
     String describeBindings(int labelCount) {
-        return bindings + labels.subList(0, labelCount);
+        return bindings + Lists.transform(labels.subList(0, labelCount), Label::description);
+    }
+
+    /** Describes the versions of the first labelCount labels, which also change with a rename that is reversed. */
+    String describeLabelVersions(int labelCount) {
+        return Lists.transform(labels.subList(0, labelCount), Label::xid).toString();
     }
 }

@@ -29,9 +29,14 @@ record SourceType(int oid, int modifier) {
                 };
     }
 
-    /** Returns whether values may be huge, and their cast to text is their text format. */
+    /** Returns whether values may be huge. */
     boolean isUnbounded() {
-        return oid == Oid.TEXT || oid == Oid.VARCHAR || oid == Oid.BYTEA || oid == Oid.JSON || oid == Oid.JSONB;
+        return switch (oid) {
+            case Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC, Oid.FLOAT4, Oid.FLOAT8, Oid.BOOL -> false;
+            case Oid.DATE, Oid.TIMESTAMP, Oid.TIMESTAMPTZ, Oid.INTERVAL, Oid.UUID -> false;
+            case Oid.BPCHAR -> modifier < 0;
+            default -> true;
+        };
     }
 
     /** Returns whether {@link #parseValue} differs from parsing the text as target. */
@@ -39,17 +44,21 @@ record SourceType(int oid, int modifier) {
         return oid == Oid.BPCHAR || (oid == Oid.FLOAT4 && target.isFloatingPoint());
     }
 
-    /** Parses a value's text. As in PostgreSQL's casts, {@code char(n)} loses its padding and {@code real} widens exactly. */
+    /**
+     * Parses a value's text. As in PostgreSQL's casts, {@code char(n)} loses its padding and {@code real} widens exactly. The
+     * caller checks the length of a text, since parsing it as {@code varchar(n)} would cut excess spaces.
+     */
     long parseValue(byte[] bytes, int offset, int length, DataType target, ValuePool pool) {
         int end = offset + length;
         while (oid == Oid.BPCHAR && end > offset && bytes[end - 1] == ' ') {
             end--;
         }
+        DataType parsedType = target.isText() ? DataType.TEXT : target;
         return TextInput.parse(
                 bytes,
                 offset,
                 end - offset,
-                oid == Oid.FLOAT4 && target.isFloatingPoint() ? DataType.REAL : target,
+                oid == Oid.FLOAT4 && target.isFloatingPoint() ? DataType.REAL : parsedType,
                 pool);
     }
 

@@ -13,8 +13,7 @@ record TableMapping(TableDefinition table, SourceTable source) {
     /** Throws unless the source has every column, with a convertible type, and identifies rows by the table's key. */
     TableMapping {
         List<String> keyNames = listKeyNames(table);
-        if (table.hasPrimaryKey()
-                && source.columns().stream().filter(SourceColumn::isKey).count() > keyNames.size()) {
+        if (table.hasPrimaryKey() && source.keyColumnCount() > keyNames.size()) {
             throw createSchemaError(table, "has more key columns than the table in Lockstep");
         }
         for (Column column : table.columns()) {
@@ -74,7 +73,7 @@ record TableMapping(TableDefinition table, SourceTable source) {
             return false;
         }
         if (relation.oid() != source.oid()) {
-            return source.partitions().stream().anyMatch(partition -> partition.oid() == relation.oid());
+            return source.hasPartition(relation.oid());
         }
         List<String> loggedNames = new ArrayList<>(Lists.transform(relation.columns(), SourceColumn::name));
         List<String> currentNames = new ArrayList<>(Lists.transform(source.columns(), SourceColumn::name));

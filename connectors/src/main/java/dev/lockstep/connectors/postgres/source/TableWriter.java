@@ -22,6 +22,9 @@ final class TableWriter {
     /** No column holds a longer value, so one is never copied. */
     static final int MAX_VALUE_BYTES = 4 << 20;
 
+    /** Bounds the heap that the copied values of one row take. */
+    static final int MAX_ROW_BYTES = 32 << 20;
+
     private static final long ERROR_WORD = Words.fromError(ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
 
     private final TableDefinition table;
@@ -44,6 +47,11 @@ final class TableWriter {
         checkers = new ValueChecker[words.length];
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
         insertShape = ChangeShape.forInsert(table);
+    }
+
+    static DivergenceException createRowSizeError(long tableOid) {
+        return DivergenceException.createGap(
+                "the source table with oid=%d has a row whose copied values exceed %d bytes", tableOid, MAX_ROW_BYTES);
     }
 
     /** Inserts a line of COPY's text format, which it unescapes in place. */

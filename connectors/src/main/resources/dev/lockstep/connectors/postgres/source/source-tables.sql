@@ -21,16 +21,25 @@ LATERAL (
         WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
     identity_index AS (
         SELECT indexrelid, (indkey::int2[])[:indnkeyatts - 1] AS attnums FROM pg_index
-        WHERE indrelid = root.oid AND indimmediate
+        WHERE indrelid = root.oid AND indimmediate AND indisvalid
             AND CASE root.relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END),
     copied AS (SELECT * FROM attributes WHERE column_names @> to_jsonb(attname)),
+    enum_columns AS (
+        SELECT attname, e.oid AS enum_oid, e.oid <> t.oid AS is_array
+        FROM copied JOIN pg_type t ON t.oid = atttypid JOIN pg_type e ON e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'),
     types AS (
-        SELECT atttypid AS oid, 0::oid AS owner, 0::smallint AS field FROM copied
+        SELECT atttypid AS oid, 0::oid AS owner, 0::smallint AS field,
+            attname NOT IN (SELECT attname FROM enum_columns) AS is_nested
+        FROM copied
         UNION
-        SELECT part.* FROM types JOIN pg_type t USING (oid), LATERAL (
+        SELECT part.*, is_nested FROM types JOIN pg_type t USING (oid), LATERAL (
             VALUES (typbasetype, 0::oid, 0::smallint), (typelem, 0::oid, 0::smallint)
             UNION ALL
-            SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0) AS part(oid)
+            SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+            UNION ALL
+            -- pg_range lacks rngmultitypid before PostgreSQL 14.
+            SELECT rngsubtype, 0::oid, 0::smallint FROM pg_range r
+            WHERE typtype IN ('r', 'm') AND t.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)) AS part(oid)
         WHERE part.oid <> 0),
     publication AS (SELECT oid, xmin FROM pg_publication WHERE pubname = ?),
     memberships AS (
@@ -80,10 +89,19 @@ LATERAL (
                 WHERE conrelid = root.oid AND contype IN ('p', 'u')),
             (SELECT min(indexrelid::bigint) FROM identity_index),
             0),
+        'keyColumnCount', (SELECT count(DISTINCT attnum) FROM identity_index, unnest(attnums) AS attnum),
         'partitions', ARRAY(
             SELECT json_build_object(
                 'oid', oid::bigint, 'fileNumber', relfilenode::bigint, 'attachmentXid', attachment::bigint)
             FROM partitions JOIN pg_class USING (oid) ORDER BY age(attachment::xid) DESC, oid),
-        'labels', ARRAY(SELECT (e.oid, enumlabel)::text FROM types JOIN pg_enum e ON enumtypid = types.oid ORDER BY e.oid)
+        'enumColumns', ARRAY(
+            SELECT json_build_object('name', attname, 'enumOid', enum_oid::bigint, 'isArray', is_array)
+            FROM enum_columns ORDER BY attname),
+        'labels', ARRAY(
+            SELECT json_build_object(
+                'description', (e.oid, enumlabel)::text, 'enumOid', enumtypid::bigint, 'name', enumlabel,
+                'xid', e.xmin::text::bigint, 'isNested', is_nested)
+            FROM (SELECT oid, bool_or(is_nested) AS is_nested FROM types GROUP BY oid) t JOIN pg_enum e ON enumtypid = t.oid
+            ORDER BY e.oid)
     )) AS descriptions(description)
 ORDER BY table_name

@@ -158,6 +158,12 @@ abstract class MirrorFixture {
         waitForRows("TABLE $t", queryUpstream("TABLE $t"));
     }
 
+    /** The catalog check between a snapshot and its stream treats changes like those during a disconnection. */
+    void waitForStreaming() throws SQLException {
+        waitForEquality();
+        waitForState("running", "");
+    }
+
     void waitForRows(String query, List<String> expectedRows) {
         try {
             waitUntil(() -> assertThat(queryLocally(query)).containsExactlyInAnyOrderElementsOf(expectedRows));

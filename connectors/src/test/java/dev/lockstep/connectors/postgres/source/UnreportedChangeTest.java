@@ -24,6 +24,9 @@ final class UnreportedChangeTest extends MirrorFixture {
                 "CREATE TABLE $t_new (LIKE $t); INSERT INTO $t_new VALUES (11, 600, 11);"
                         + " ALTER TABLE $t ATTACH PARTITION $t_new DEFAULT; UPDATE $t SET amount = 400 WHERE id = 1",
                 "CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 600, 11); DROP TABLE $t_new",
+                "CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 600, 11); TRUNCATE $t_new",
+                "BEGIN; SAVEPOINT nested; CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 600, 11);"
+                        + " TRUNCATE $t_new; INSERT INTO $t VALUES (12, 0, 12); RELEASE nested; COMMIT",
                 "ALTER TABLE $t RENAME amount TO swap; ALTER TABLE $t RENAME other TO amount; ALTER TABLE $t RENAME swap TO other;"
                         + " INSERT INTO $t (id, amount, other) VALUES (2, 999, 2)"
             })
@@ -46,12 +49,13 @@ final class UnreportedChangeTest extends MirrorFixture {
         List<String> slots = listSlots();
 
         executeUpstream(
-                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (10) TO (20); INSERT INTO $t VALUES (11, 1, 11)",
+                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (10) TO (20)",
+                "INSERT INTO $t VALUES (11, 1, 11)",
                 "CREATE TABLE $t_b (LIKE $t INCLUDING ALL)",
                 "ALTER TABLE $t ATTACH PARTITION $t_b FOR VALUES FROM (20) TO (30)",
-                "INSERT INTO $t VALUES (21, 1, 21)",
-                "CREATE TABLE $t_c (LIKE $t)",
-                "ALTER TABLE $t ATTACH PARTITION $t_c FOR VALUES FROM (30) TO (40); INSERT INTO $t VALUES (31, 1, 31)");
+                "INSERT INTO $t VALUES (12, 1, 12)");
+        waitForEquality();
+        executeUpstream("INSERT INTO $t VALUES (21, 1, 21)");
         waitForEquality();
         waitUntil(() -> executeLocally("SET min_timestamp = 0; SET max_staleness = '2s'; TABLE $t"));
         executeWhileDisconnected(
@@ -61,6 +65,54 @@ final class UnreportedChangeTest extends MirrorFixture {
 
         waitForEquality();
         assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
+    void copiesAnAttachedPartitionWhoseFirstSlotIsReused() throws Exception {
+        startPartitionedMirror();
+        // VACUUM frees a row's slot only if no transaction of the server may see it, so an aborted row takes the first
+        // one.
+        executeUpstream(
+                "CREATE TABLE $t_new (LIKE $t)",
+                "BEGIN; INSERT INTO $t_new VALUES (11, 1, 11); ROLLBACK",
+                "INSERT INTO $t_new VALUES (12, 600, 12)",
+                "VACUUM $t_new");
+
+        executeUpstream("ALTER TABLE $t ATTACH PARTITION $t_new DEFAULT; INSERT INTO $t VALUES (13, 1, 13)");
+
+        waitForEquality();
+    }
+
+    @Test
+    void publishesNoTotalFromAPartitionThatCameAndWent() throws Exception {
+        startPartitionedMirror();
+        List<String> totals = subscribeToTotal();
+        waitUntil(() -> assertThat(totals).containsExactly("1000"));
+
+        // The transaction between the attachment and the detachment is large enough to be sent in chunks.
+        executeWhileDisconnected(
+                "CREATE TABLE $t_new (LIKE $t); INSERT INTO $t_new VALUES (11, 600, 11)",
+                "ALTER TABLE $t ATTACH PARTITION $t_new DEFAULT; UPDATE $t SET amount = 400 WHERE id = 1",
+                "DO 'BEGIN FOR i IN 1..200 LOOP UPDATE $t SET body = repeat(i::text, 50000) WHERE id = 1; END LOOP; END'",
+                "ALTER TABLE $t DETACH PARTITION $t_new; UPDATE $t SET amount = 1005");
+
+        waitUntil(() -> assertThat(totals).endsWith("1005"));
+        assertThat(totals).containsExactly("1000", "1005");
+    }
+
+    @Test
+    void noticesWritesWhileATableIsBrieflyAPartition() throws Exception {
+        createTables(
+                KEYED_TABLE,
+                "CREATE TABLE parent (LIKE $t INCLUDING ALL) PARTITION BY LIST (id); INSERT INTO $t VALUES (1, 5)",
+                "CREATE PUBLICATION $t FOR ALL TABLES WITH (publish_via_partition_root)");
+        createSource(getOptions());
+        waitForStreaming();
+
+        executeUpstream(
+                "ALTER TABLE parent ATTACH PARTITION $t DEFAULT; UPDATE $t SET amount = 6; ALTER TABLE parent DETACH PARTITION $t");
+
+        waitForEquality();
     }
 
     @Test
@@ -155,7 +207,10 @@ final class UnreportedChangeTest extends MirrorFixture {
             strings = {
                 "ALTER TABLE $t SET UNLOGGED; UPDATE $t SET amount = 6",
                 "ALTER TABLE $t SET UNLOGGED; DELETE FROM $t",
-                "TRUNCATE $t; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6)"
+                "TRUNCATE $t; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6)",
+                "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; DELETE FROM $t",
+                "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; TRUNCATE $t;"
+                        + " ALTER TABLE $t SET LOGGED; INSERT INTO $t VALUES (3, 7)"
             })
     void noticesWritesToABrieflyUnloggedTable(String statements) throws Exception {
         startMirrorOfAllTables(KEYED_TABLE);
@@ -185,9 +240,9 @@ final class UnreportedChangeTest extends MirrorFixture {
 
         executeUpstream("VACUUM FULL $t", "INSERT INTO $t VALUES (2, 6)");
         waitForEquality();
-        executeUpstream("TRUNCATE $t; INSERT INTO $t VALUES (3, 7)");
+        executeUpstream("INSERT INTO $t VALUES (3, 7); TRUNCATE $t");
         waitForEquality();
-        executeUpstream("TRUNCATE $t");
+        executeUpstream("INSERT INTO $t VALUES (3, 7)");
         waitForEquality();
 
         assertThat(listSlots()).isEqualTo(slots);
@@ -265,12 +320,6 @@ final class UnreportedChangeTest extends MirrorFixture {
         createTables(definition, "INSERT INTO $t VALUES (1, 5)", "CREATE PUBLICATION $t FOR ALL TABLES");
         createSource(getOptions());
         waitForStreaming();
-    }
-
-    /** The catalog check between a snapshot and its stream treats changes like those during a disconnection. */
-    private void waitForStreaming() throws SQLException {
-        waitForEquality();
-        waitForState("running", "");
     }
 
     private void startPartitionedMirror() throws SQLException {

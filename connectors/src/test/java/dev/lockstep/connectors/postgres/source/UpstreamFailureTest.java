@@ -44,6 +44,57 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
+    void stopsAfterARestoreThatHasAlsoChangedTheCatalog() throws Exception {
+        useOwnServer();
+        executeLocally(KEYED_TABLE);
+        executeUpstream(KEYED_TABLE + " PARTITION BY LIST (id)");
+        createSource();
+        waitForStreaming();
+        server.saveBackup();
+        server.restart();
+        executeUpstream("CREATE TABLE $t_new PARTITION OF $t DEFAULT", "INSERT INTO $t VALUES (1, 5)");
+        waitForEquality();
+
+        disconnectSource();
+        server.restoreBackup();
+        server.restart();
+        executeUpstream("CREATE TABLE other ()", "SELECT pg_switch_wal()", "DROP TABLE other");
+        reconnectSource();
+
+        waitForState("failed", "the upstream was restored");
+        executeLocally("DROP SOURCE $t");
+        waitForRows("TABLE $t", List.of("1|5"));
+    }
+
+    @Test
+    void takesASnapshotForAChangeOfTheCatalogAfterACrash() throws Exception {
+        useOwnServer();
+        startMirror();
+        executeUpstream("INSERT INTO $t VALUES (2, 5)");
+        waitForEquality();
+
+        // The crash takes the slot back to before the insert.
+        disconnectSource();
+        server.crash();
+        server.restart();
+        executeUpstream("ALTER TABLE $t ALTER amount TYPE int USING amount + 1");
+        reconnectSource();
+
+        waitForEquality();
+    }
+
+    @Test
+    void dropsTheSlotOfADiscardedHistoryAtASnapshot() throws Exception {
+        startMirror();
+        String slotName = listSlots().getFirst().replaceFirst("\\d+$", "999999999");
+        executeUpstream("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slotName));
+
+        executeLocally("ALTER SOURCE $t RESNAPSHOT");
+
+        waitUntil(() -> assertThat(listSlots()).hasSize(1).doesNotContain(slotName));
+    }
+
+    @Test
     void stopsWhenItsSlotIsLost() throws Exception {
         startMirror();
         disconnectSource();

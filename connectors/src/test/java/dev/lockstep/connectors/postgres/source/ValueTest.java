@@ -3,9 +3,13 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.lockstep.core.ErrorCode;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ValueTest extends MirrorFixture {
     @Test
@@ -77,5 +81,52 @@ final class ValueTest extends MirrorFixture {
 
         executeUpstream("UPDATE $t SET updated_at = now()");
         waitForEquality();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RESET (retention, retention_column)", "SET (retention = '36500 days')"})
+    void copiesExpiredRowsAgainWhenTheRetentionKeepsThem(String change) throws Exception {
+        String definition = "CREATE TABLE $t (id int PRIMARY KEY, updated_at timestamptz)";
+        executeUpstream(definition, "INSERT INTO $t VALUES (1, '2001-01-01'), (2, now())");
+        executeLocally(definition + " WITH (retention_column = updated_at, retention = '1 day')");
+        createSource();
+        waitForRows("SELECT id FROM $t", List.of("2"));
+
+        executeLocally("ALTER TABLE $t " + change);
+
+        waitForEquality();
+    }
+
+    @Test
+    void skipsTheLargeValuesOfColumnsThatAreNotCopied() throws Exception {
+        executeUpstream("CREATE TABLE $t (id int PRIMARY KEY, attachment text, body text, amount int)");
+        executeLocally("CREATE TABLE $t (id int PRIMARY KEY, body text, amount int)");
+        createSource();
+        waitForRows("TABLE $t", List.of());
+
+        // The reconnection starts a new thread.
+        executeWhileDisconnected("INSERT INTO $t VALUES (1, repeat(md5(''), 4000000), 'text', 5)");
+
+        waitForRows("TABLE $t", List.of("1|text|5"));
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(thread -> thread.getName().equals("connector-" + name))
+                .isNotEmpty()
+                .allSatisfy(thread -> assertThat(threads.getThreadAllocatedBytes(thread.threadId()))
+                        .isLessThan(128_000_000));
+    }
+
+    @Test
+    void stopsAtARowWhoseCopiedValuesAreTooLarge() throws Exception {
+        createTables(
+                "CREATE TABLE $t (a text, b text, c text, d text, e text, f text, g text, h text, i text)",
+                "INSERT INTO $t VALUES ('a')");
+        createSource();
+        waitForRows("SELECT a FROM $t", List.of("a"));
+
+        executeUpstream("INSERT INTO $t SELECT v, v, v, v, v, v, v, v, v FROM repeat('x', 4000000) AS v");
+        waitForState("failed", "has a row whose copied values exceed");
+        executeLocally("ALTER SOURCE $t RESNAPSHOT");
+        waitForState("failed", "the copied values of a row exceed");
     }
 }

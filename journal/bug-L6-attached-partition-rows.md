@@ -1,0 +1,30 @@
+# L6: a mirror missed the rows of an attached partition
+
+## How it showed
+
+Found by an independent model-run test of the connectors. A staging table that was updated, vacuumed and attached gave 2 of 1,002 rows,
+and the source stayed `running`. Writes to a mirrored table while it was briefly a partition of another published table were lost too.
+
+## Cause
+
+- A streamed row at `(0,1)` counted as proof that the partition had been empty, but `VACUUM` frees that slot.
+- The changes of a partition carry its root's OID, and the decoder ignored every OID that it did not mirror.
+
+## Fix
+
+- The proof is deleted. A new partition must have been created as one, or be empty when the source sees it.
+- pgoutput describes a partition before its first change. If that is a mirrored table or one of its partitions, and the change has
+  another table's OID, the source takes a snapshot.
+
+## Alternatives
+
+Comparing row counts was rejected on paper: updates preserve them.
+
+## Cost
+
+An empty table that is attached and written before the next read of the catalog causes a snapshot.
+
+## Tests
+
+`UnreportedChangeTest.copiesAnAttachedPartitionWhoseFirstSlotIsReused` and `noticesWritesWhileATableIsBrieflyAPartition`.
+`needsNoSnapshotForNewPartitions` no longer writes a partition in the transaction that adds it, since that now needs a snapshot.
