@@ -6,6 +6,7 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.sequencer.ClusterHistory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -20,7 +21,9 @@ final class CursorTable {
     private final Connection connection;
     private final String name;
     private final String[] targetNames;
-    private final SinkIdentity identity;
+
+    /** As stored with the cursor. */
+    private SinkIdentity identity;
 
     private record Claim(String tableName, String sinkName, SinkIdentity owner, long cursor) {}
 
@@ -61,7 +64,8 @@ final class CursorTable {
                 identity.formatText());
         Set<Long> cursors = new HashSet<>();
         for (Claim claim : claims) {
-            if (!claim.sinkName.equals(sinkName) || !identity.succeeds(claim.owner)) {
+            if (!claim.sinkName.equals(sinkName)
+                    || !identity.succeeds(claim.owner, getHistory().isForeign(claim.cursor))) {
                 throw ConnectorException.createPermanent(
                         "table \"%s\" belongs to another sink: \"%s\" with instance_id=%s;"
                                 + " if that no longer exists, delete its rows from %s",
@@ -72,6 +76,8 @@ final class CursorTable {
         // Checked under the locks, so that a dropped sink cannot take the rows back from its successor.
         context.checkActive(context.getCluster().fetchCatalog());
         long cursor = cursors.size() == 1 ? cursors.iterator().next() : NO_CURSOR;
+        identity = identity.withEpoch(
+                cursor == NO_CURSOR ? 0 : claims.getFirst().owner.epochId());
         executeUpdate(
                 connection,
                 "UPDATE %s SET instance_id = ?, cursor_timestamp = ? WHERE table_name = ANY (?)".formatted(name),
@@ -81,12 +87,19 @@ final class CursorTable {
         return cursor;
     }
 
+    /** Returns whether the stored cursor was issued by another epoch than the one that has its number here. */
+    boolean isForeign(long cursor) {
+        return cursor != NO_CURSOR && identity.epochId() != 0 && identity.epochId() != findEpochId(cursor);
+    }
+
     /** Throws unless the cursor is expectedTimestamp. The rows stay locked until the transaction ends. */
     void compareAndSet(long expectedTimestamp, long newTimestamp) throws SQLException {
+        SinkIdentity newIdentity = identity.withEpoch(findEpochId(newTimestamp));
         long rowCount = executeUpdate(
                 connection,
-                "UPDATE %s SET cursor_timestamp = ? WHERE table_name = ANY (?) AND instance_id = ? AND cursor_timestamp = ?"
+                "UPDATE %s SET instance_id = ?, cursor_timestamp = ? WHERE table_name = ANY (?) AND instance_id = ? AND cursor_timestamp = ?"
                         .formatted(name),
+                newIdentity.formatText(),
                 newTimestamp,
                 targetNames,
                 identity.formatText(),
@@ -96,5 +109,19 @@ final class CursorTable {
                     "the cursor is no longer at timestamp=%d: another gateway, or a copy of the cluster, has run the sink",
                     expectedTimestamp);
         }
+        identity = newIdentity;
+    }
+
+    /** Returns the epoch in which timestamp lies, or 0 if it precedes the listed ones. */
+    private long findEpochId(long timestamp) {
+        return getHistory().epochs().reversed().stream()
+                .filter(epoch -> epoch.previousTimestamp() < timestamp)
+                .mapToLong(ClusterHistory.Epoch::id)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private ClusterHistory getHistory() {
+        return context.getCluster().gateway().getHistory();
     }
 }

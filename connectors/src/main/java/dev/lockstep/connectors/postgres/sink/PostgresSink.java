@@ -44,9 +44,12 @@ public final class PostgresSink implements Connector {
     @Override
     public void runAttempt() throws IOException, SQLException, InterruptedException {
         List<CatalogView> views = context.getRelations(CatalogView.class);
-        try (Connection connection = database.connectExclusively()) {
-            connection.setAutoCommit(false);
-            SinkWriter writer = new SinkWriter(database, connection, views);
+        try (Connection connection = database.connectExclusively();
+                SinkWriter writer = new SinkWriter(database, connection, views)) {
+            if (writer.hasForeignCursor()) {
+                throw resetCursor(
+                        connection, writer, "the cursor is from a discarded history or a copy of this cluster");
+            }
             boolean needsSnapshot = writer.getCursor() == CursorTable.NO_CURSOR;
             holdHistory(needsSnapshot ? cluster.gateway().getPublishedTimestamp() : writer.getCursor());
             if (needsSnapshot) {
@@ -66,11 +69,7 @@ public final class PostgresSink implements Connector {
                 if (writer.getCursor() == CursorTable.NO_CURSOR || !SNAPSHOT_CAUSES.contains(failure.getCode())) {
                     throw failure;
                 }
-                // If the cursor is that of a running copy of this cluster, it advances meanwhile and the reset fails.
-                connection.rollback();
-                Thread.sleep(IDLE_COMMIT_INTERVAL.multipliedBy(4));
-                writer.resetCursor();
-                throw ConnectorException.createTransient("%s; the sink takes a new snapshot", failure.getMessage());
+                throw resetCursor(connection, writer, String.valueOf(failure.getMessage()));
             }
         }
     }
@@ -78,6 +77,15 @@ public final class PostgresSink implements Connector {
     @Override
     public void releaseResources() {
         cluster.releaseHistory(context.getDefinition().id());
+    }
+
+    /** Returns the attempt's failure. If the cursor is that of a running copy of this cluster, it advances and the reset fails. */
+    private static ConnectorException resetCursor(Connection connection, SinkWriter writer, String cause)
+            throws SQLException, InterruptedException {
+        connection.rollback();
+        Thread.sleep(IDLE_COMMIT_INTERVAL.multipliedBy(4));
+        writer.resetCursor();
+        return ConnectorException.createTransient("%s; the sink takes a new snapshot", cause);
     }
 
     /** Commits only at the end of a timestamp at which no view is in error, since an error withholds changes. */

@@ -8,32 +8,48 @@ import dev.lockstep.plan.catalog.CatalogConnector;
  * The owner of a target table.
  *
  * @param snapshotRevision the revision of the sink's last RESNAPSHOT
+ * @param epochId the cluster's epoch that issued the cursor, or 0 if it is unknown. Copies of a cluster differ only in this.
  */
-record SinkIdentity(String instanceId, String clusterId, int sinkId, long snapshotRevision) {
+record SinkIdentity(String instanceId, String clusterId, int sinkId, long snapshotRevision, long epochId) {
     static SinkIdentity fetchIdentity(ConnectorContext context) {
         CatalogConnector sink = context.getDefinition();
         return new SinkIdentity(
                 context.getOption(CatalogConnector.INSTANCE_ID),
                 GatewayAccess.awaitResult(context.getCluster().gateway().fetchClusterId()),
                 sink.id(),
-                sink.getRevision(CatalogConnector.Request.RESNAPSHOT));
+                sink.getRevision(CatalogConnector.Request.RESNAPSHOT),
+                0);
     }
 
-    /** Release 0.1.0 stored only the instance id. */
+    /** Release 0.1.0 stored only the instance id. The epoch is optional. */
     static SinkIdentity parseText(String text) {
         String[] parts = text.split("/");
-        return parts.length == 4
-                ? new SinkIdentity(parts[0], parts[1], Integer.parseInt(parts[2]), Long.parseLong(parts[3]))
-                : new SinkIdentity(text, "", 0, 0);
+        return parts.length >= 4
+                ? new SinkIdentity(
+                        parts[0],
+                        parts[1],
+                        Integer.parseInt(parts[2]),
+                        Long.parseLong(parts[3]),
+                        parts.length > 4 ? Long.parseLong(parts[4]) : 0)
+                : new SinkIdentity(text, "", 0, 0, 0);
     }
 
     String formatText() {
-        return "%s/%s/%d/%d".formatted(instanceId, clusterId, sinkId, snapshotRevision);
+        return "%s/%s/%d/%d/%d".formatted(instanceId, clusterId, sinkId, snapshotRevision, epochId);
     }
 
-    /** Returns whether this sink may write a table of {@code owner}. Of two different sinks, at most one succeeds the other. */
-    boolean succeeds(SinkIdentity owner) {
-        return instanceId.equals(owner.instanceId) || (clusterId.equals(owner.clusterId) && sinkId > owner.sinkId);
+    SinkIdentity withEpoch(long newEpochId) {
+        return new SinkIdentity(instanceId, clusterId, sinkId, snapshotRevision, newEpochId);
+    }
+
+    /**
+     * Returns whether this sink may write a table of {@code owner}. Of two different sinks, at most one succeeds the other.
+     *
+     * @param isDiscarded whether a restore has discarded the owner's cursor, and so may have taken the ids back
+     */
+    boolean succeeds(SinkIdentity owner, boolean isDiscarded) {
+        return instanceId.equals(owner.instanceId)
+                || (clusterId.equals(owner.clusterId) && (sinkId > owner.sinkId || isDiscarded));
     }
 
     /** Returns whether this sink may resume from the cursor of {@code owner}. */

@@ -1,30 +1,43 @@
 package dev.lockstep.connectors.postgres.sink;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.plan.catalog.CatalogView;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
-/** Applies deltas in database transactions, each of which starts with a compare-and-set of the cursor. */
-final class SinkWriter {
+/**
+ * Applies deltas in database transactions, each of which starts with a compare-and-set of the cursor. A transaction begins only
+ * once its changes are complete: an open one would block the creation of replication slots on that server, which a view in error
+ * may be waiting for.
+ */
+final class SinkWriter implements AutoCloseable {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
     private final Connection connection;
     private final CursorTable cursors;
     private final List<TargetTable> tables;
     private long cursor;
-    private boolean isInTransaction;
+
+    /** The tables' OIDs as of the last commit. */
+    private List<Long> tableOids;
 
     /** Claims the tables and reads the cursor. A missing table causes a snapshot, whose transaction creates it. */
     SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views) throws SQLException {
         this.connection = connection;
+        connection.setAutoCommit(false);
         cursors = new CursorTable(
                 database, connection, views.stream().map(CatalogView::name).toList());
         tables = views.stream()
                 .map(view -> new TargetTable(connection, database.qualifyName(view.name()), view.columns()))
                 .toList();
         cursor = cursors.claimTables();
+        tableOids = fetchTableOids();
         for (TargetTable table : tables) {
             if (!table.checkExisting()) {
                 cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
@@ -38,50 +51,68 @@ final class SinkWriter {
         return cursor;
     }
 
+    /** Returns whether the cursor comes from a history that this cluster does not have. */
+    boolean hasForeignCursor() {
+        return cursors.isForeign(cursor);
+    }
+
     /** Returns whether a commit would change more than the cursor. */
     boolean hasChanges() {
-        return isInTransaction || cursor == CursorTable.NO_CURSOR || getBufferedBytes() > 0;
+        return cursor == CursorTable.NO_CURSOR
+                || tables.stream().anyMatch(table -> !table.getBuffer().isEmpty());
     }
 
-    void addRows(int viewIndex, byte[] encodedRows) throws SQLException {
+    void addRows(int viewIndex, byte[] encodedRows) throws IOException, SQLException {
         tables.get(viewIndex).addRows(encodedRows);
-        if (getBufferedBytes() > MAX_BUFFERED_BYTES) {
-            writeChanges();
+        while (tables.stream()
+                        .mapToLong(table -> table.getBuffer().getMemoryBytes())
+                        .sum()
+                > MAX_BUFFERED_BYTES) {
+            Collections.max(
+                            Lists.transform(tables, TargetTable::getBuffer),
+                            Comparator.comparingLong(ChangeBuffer::getMemoryBytes))
+                    .spillChanges();
         }
     }
 
-    void commitChanges(long timestamp) throws SQLException {
-        writeChanges();
-        commitCursor(timestamp);
-    }
-
-    /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
-    void resetCursor() throws SQLException {
-        commitCursor(CursorTable.NO_CURSOR);
-    }
-
-    private void commitCursor(long timestamp) throws SQLException {
+    void commitChanges(long timestamp) throws IOException, SQLException {
+        boolean isSnapshot = cursor == CursorTable.NO_CURSOR;
+        if (!isSnapshot && !fetchTableOids().equals(tableOids)) {
+            resetCursor();
+            throw ConnectorException.createTransient("a table was dropped or replaced; the sink takes a new snapshot");
+        }
         cursors.compareAndSet(cursor, timestamp);
-        connection.commit();
-        cursor = timestamp;
-        isInTransaction = false;
-    }
-
-    private void writeChanges() throws SQLException {
-        boolean isFirstWrite = !isInTransaction;
-        if (isFirstWrite) {
-            cursors.compareAndSet(cursor, cursor);
-            isInTransaction = true;
-        }
         for (TargetTable table : tables) {
-            if (isFirstWrite && cursor == CursorTable.NO_CURSOR) {
+            if (isSnapshot) {
                 table.prepareSnapshot();
             }
             table.writeChanges();
         }
+        if (isSnapshot) {
+            tableOids = fetchTableOids();
+        }
+        connection.commit();
+        cursor = timestamp;
     }
 
-    private long getBufferedBytes() {
-        return tables.stream().mapToLong(TargetTable::getBufferedBytes).sum();
+    /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
+    void resetCursor() throws SQLException {
+        cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
+        connection.commit();
+        cursor = CursorTable.NO_CURSOR;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (TargetTable table : tables) {
+            table.getBuffer().clearChanges();
+        }
+    }
+
+    /** Returns 0 for a missing table. */
+    private List<Long> fetchTableOids() throws SQLException {
+        return PostgresDatabase.queryRows(
+                connection, "SELECT to_regclass(unnest(?::text[]))::oid", row -> row.getLong(1), (Object)
+                        tables.stream().map(TargetTable::getName).toArray(String[]::new));
     }
 }

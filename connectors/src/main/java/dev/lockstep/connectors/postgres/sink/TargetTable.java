@@ -4,7 +4,9 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
+import dev.lockstep.connectors.postgres.sink.ChangeBuffer.Change;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.core.Batch;
@@ -16,12 +18,12 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextOutput;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -33,24 +35,30 @@ import org.postgresql.copy.CopyIn;
 final class TargetTable {
     private static final String HASH_COLUMN = "lockstep_row_hash";
     private static final int HASH_DIGIT_COUNT = 32;
-    private static final int ROW_OVERHEAD_BYTES = 96;
+    private static final int MAX_DELETE_ROW_COUNT = 100_000;
     private static final int COPY_BUFFER_BYTES = 1 << 16;
+
+    private record Deletion(String hash, long rowCount) {}
 
     private final Connection connection;
     private final String name;
     private final List<Column> columns;
     private final ColumnCodec codec = new ColumnCodec();
     private final ValuePool pool = new ValuePool();
-
-    /** A key is a row in COPY's text format, with a tab after each value. */
-    private Map<String, Long> weightsByRow = new HashMap<>();
-
-    private long bufferedBytes;
+    private final ChangeBuffer buffer = new ChangeBuffer();
 
     TargetTable(Connection connection, String qualifiedName, List<Column> columns) {
         this.connection = connection;
         this.name = qualifiedName;
         this.columns = columns;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    ChangeBuffer getBuffer() {
+        return buffer;
     }
 
     /** Returns whether the table exists. If so, it must be a sink's, with the view's columns. */
@@ -68,18 +76,11 @@ final class TargetTable {
         return !existing.isEmpty();
     }
 
-    long getBufferedBytes() {
-        return bufferedBytes;
-    }
-
     void addRows(byte[] encodedRows) {
         Batch rows = new Batch(columns.size());
         codec.decodeBatch(new ByteReader(encodedRows), rows, pool);
         for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-            String row = formatRow(rows, rowIndex);
-            int previousRowCount = weightsByRow.size();
-            weightsByRow.merge(row, rows.getWeight(rowIndex), (left, right) -> left + right == 0 ? null : left + right);
-            bufferedBytes += (long) (weightsByRow.size() - previousRowCount) * (row.length() + ROW_OVERHEAD_BYTES);
+            buffer.addChange(formatRow(rows, rowIndex), rows.getWeight(rowIndex));
         }
         pool.sweep();
     }
@@ -96,42 +97,46 @@ final class TargetTable {
         executeUpdate(connection, "CREATE INDEX ON %s (%s)".formatted(name, HASH_COLUMN));
     }
 
-    void writeChanges() throws SQLException {
-        deleteRetractedRows();
-        if (weightsByRow.values().stream().anyMatch(weight -> weight > 0)) {
-            copyInsertedRows();
-        }
-        weightsByRow = new HashMap<>();
-        bufferedBytes = 0;
+    /** Deletes before it inserts, so that a unique index holds throughout if it holds afterward. */
+    void writeChanges() throws IOException, SQLException {
+        buffer.scanChanges(changes -> deleteRetractedRows(Iterators.filter(changes, change -> change.weight() < 0)));
+        buffer.scanChanges(changes -> copyInsertedRows(Iterators.filter(changes, change -> change.weight() > 0)));
+        buffer.clearChanges();
     }
 
-    private List<String> listColumnDefinitions() {
+    /** PostgreSQL cuts each name to 63 bytes in its own encoding. */
+    private List<String> listColumnDefinitions() throws SQLException {
+        List<String> names = queryRows(connection, "SELECT unnest(?::text[])::name", row -> row.getString(1), (Object)
+                columns.stream().map(Column::name).toArray(String[]::new));
         List<String> definitions = new ArrayList<>();
-        for (Column column : columns) {
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
             DataType type = column.type().kind() == DataType.UNKNOWN.kind() ? DataType.TEXT : column.type();
-            definitions.add(SqlText.quoteIdentifier(column.name()) + " " + type);
+            definitions.add(SqlText.quoteIdentifier(names.get(index)) + " " + type);
         }
         definitions.add(SqlText.quoteIdentifier(HASH_COLUMN) + " uuid");
         return definitions;
     }
 
-    private void deleteRetractedRows() throws SQLException {
-        List<Map.Entry<String, Long>> retractions = weightsByRow.entrySet().stream()
-                .filter(entry -> entry.getValue() < 0)
-                .toList();
-        if (retractions.isEmpty()) {
-            return;
+    private void deleteRetractedRows(Iterator<Change> retractions) throws SQLException {
+        Iterator<List<Deletion>> batches = Iterators.partition(
+                Iterators.transform(retractions, change -> new Deletion(hashRow(change.row()), -change.weight())),
+                MAX_DELETE_ROW_COUNT);
+        while (batches.hasNext()) {
+            deleteRows(batches.next());
         }
-        long expectedCount =
-                retractions.stream().mapToLong(entry -> -entry.getValue()).sum();
+    }
+
+    private void deleteRows(List<Deletion> deletions) throws SQLException {
+        long expectedCount = deletions.stream().mapToLong(Deletion::rowCount).sum();
         long deletedCount = executeUpdate(
                 connection,
                 """
                 DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
                     SELECT copies.ctid FROM unnest(?::uuid[], ?::bigint[]) AS retracted (hash, row_count), LATERAL (
                         SELECT ctid FROM %1$s target WHERE target.%2$s = retracted.hash LIMIT retracted.row_count) copies))""".formatted(name, HASH_COLUMN),
-                retractions.stream().map(entry -> hashRow(entry.getKey())).toArray(String[]::new),
-                retractions.stream().mapToLong(entry -> -entry.getValue()).toArray());
+                deletions.stream().map(Deletion::hash).toArray(String[]::new),
+                deletions.stream().mapToLong(Deletion::rowCount).toArray());
         if (deletedCount != expectedCount) {
             throw ConnectorException.createPermanent(
                     "table %s has %d of the %d rows to delete, so something else has changed it;"
@@ -140,7 +145,10 @@ final class TargetTable {
         }
     }
 
-    private void copyInsertedRows() throws SQLException {
+    private void copyInsertedRows(Iterator<Change> insertions) throws SQLException {
+        if (!insertions.hasNext()) {
+            return;
+        }
         String columnList = columns.stream()
                 .map(column -> SqlText.quoteIdentifier(column.name()) + ", ")
                 .collect(Collectors.joining());
@@ -148,17 +156,19 @@ final class TargetTable {
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyIn("COPY %s (%s%s) FROM STDIN".formatted(name, columnList, HASH_COLUMN));
-        ByteWriter buffer = new ByteWriter();
-        for (Map.Entry<String, Long> entry : weightsByRow.entrySet()) {
-            for (long remainingCount = entry.getValue(); remainingCount > 0; remainingCount--) {
-                buffer.writeRaw((entry.getKey() + hashRow(entry.getKey()) + "\n").getBytes(UTF_8));
-                if (buffer.getSize() >= COPY_BUFFER_BYTES) {
-                    copy.writeToCopy(buffer.getArray(), 0, buffer.getSize());
-                    buffer.clear();
+        ByteWriter lines = new ByteWriter();
+        while (insertions.hasNext()) {
+            Change change = insertions.next();
+            byte[] line = (change.row() + hashRow(change.row()) + "\n").getBytes(UTF_8);
+            for (long remainingCount = change.weight(); remainingCount > 0; remainingCount--) {
+                lines.writeRaw(line);
+                if (lines.getSize() >= COPY_BUFFER_BYTES) {
+                    copy.writeToCopy(lines.getArray(), 0, lines.getSize());
+                    lines.clear();
                 }
             }
         }
-        copy.writeToCopy(buffer.getArray(), 0, buffer.getSize());
+        copy.writeToCopy(lines.getArray(), 0, lines.getSize());
         copy.endCopy();
     }
 

@@ -5,39 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.ConnectorCluster;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
-import dev.lockstep.testing.PostgresServer;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** In SQL, {@code $v} stands for a name that no other test has. */
-@Execution(ExecutionMode.CONCURRENT)
-@Timeout(300)
-final class SinkOwnershipTest {
-    private static final ConnectorCluster CLUSTER = ConnectorCluster.getShared();
-    private static final PostgresServer SERVER = PostgresServer.getShared();
-
-    private String databaseName;
-    private Connection target;
-
-    @BeforeEach
-    void createDatabase() throws SQLException {
-        databaseName = SERVER.createDatabase();
-        target = SERVER.connect(databaseName);
-    }
-
-    @AfterEach
-    void closeConnection() throws SQLException {
-        CLUSTER.execute(expandName("DROP SINK IF EXISTS $v"));
-        target.close();
-    }
-
+final class SinkOwnershipTest extends SinkFixture {
     @Test
     void refusesTheTableOfAnotherClustersSinkUntilItsClaimIsDeleted() throws SQLException {
         ConnectorCluster other = new ConnectorCluster();
@@ -93,34 +64,36 @@ final class SinkOwnershipTest {
         waitForValue("4");
     }
 
-    private void createViewAndSink(ConnectorCluster cluster, String value) {
-        cluster.execute(expandName("CREATE MATERIALIZED VIEW $v AS SELECT %s AS value".formatted(value)));
-        createSink(cluster, "$v");
+    @Test
+    void succeedsASinkWhoseCursorARestoreHasDiscarded() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        // The owner has a higher id, and a cursor that is no timestamp of this history.
+        changeWhileStopped("""
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET cursor_timestamp = 1, instance_id = 'other/' || split_part(instance_id, '/', 2) || '/999999/0'""");
+
+        waitForValue("1");
     }
 
-    private void createSink(ConnectorCluster cluster, String viewNames) {
-        cluster.execute(expandName(
-                "CREATE SINK $v FROM %s INTO postgres WITH (host = '127.0.0.1', port = %d, database = %s, user = postgres)"
-                        .formatted(viewNames, SERVER.getPort(), databaseName)));
+    @Test
+    void takesASnapshotIfACopyOfTheClusterHasWrittenItsCursor() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        changeWhileStopped("""
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '^(([^/]*/){3}[^/]*).*', '\\1/12345')""");
+
+        waitForValue("1");
     }
 
-    private void waitForValue(String expectedValue) {
-        waitUntil(() -> assertThat(queryTarget("SELECT value FROM $v")).containsExactly(expectedValue));
-    }
-
-    private void waitForFailure(ConnectorCluster cluster, String expectedError) {
-        waitUntil(() -> assertThat(cluster.queryRows(expandName(
-                        "SELECT last_error FROM lockstep.connectors WHERE name = '$v' AND state = 'failed'")))
-                .singleElement()
-                .asString()
-                .contains(expectedError));
-    }
-
-    private List<String> queryTarget(String query) throws SQLException {
-        return PostgresDatabase.queryRows(target, expandName(query), row -> row.getString(1));
-    }
-
-    private String expandName(String sql) {
-        return sql.replace("$v", "sink_" + databaseName);
+    private void changeWhileStopped(String script) throws SQLException {
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+        waitForFailure(CLUSTER, "does not exist");
+        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
+        executeInTarget(script);
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
     }
 }

@@ -1,0 +1,159 @@
+package dev.lockstep.connectors.postgres.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.io.Closer;
+import com.google.common.io.FileBackedOutputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One view's consolidated changes that are not written yet: a map in memory, and sorted runs in temporary files. */
+final class ChangeBuffer {
+    private static final int ROW_OVERHEAD_BYTES = 96;
+    private static final int MAX_RUN_COUNT = 64;
+    private static final Comparator<Change> ROW_ORDER = Comparator.comparing(Change::row);
+
+    /** {@code row} is in COPY's text format, with a tab after each value. */
+    record Change(String row, long weight) {}
+
+    /** Consumes the net changes, none of which has weight 0. */
+    interface ChangeReader {
+        void readChanges(Iterator<Change> changes) throws IOException, SQLException;
+    }
+
+    private final List<FileBackedOutputStream> runs = new ArrayList<>();
+    private Map<String, Long> weightsByRow = new HashMap<>();
+    private long memoryBytes;
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    boolean isEmpty() {
+        return weightsByRow.isEmpty() && runs.isEmpty();
+    }
+
+    void addChange(String row, long weight) {
+        int previousRowCount = weightsByRow.size();
+        weightsByRow.merge(row, weight, (left, right) -> left + right == 0 ? null : left + right);
+        memoryBytes += (long) (weightsByRow.size() - previousRowCount) * (row.length() + ROW_OVERHEAD_BYTES);
+    }
+
+    /** Moves the changes in memory to a run. Too many runs are merged, which also cancels their changes. */
+    void spillChanges() throws IOException, SQLException {
+        FileBackedOutputStream run = new FileBackedOutputStream(0);
+        try {
+            if (runs.size() < MAX_RUN_COUNT) {
+                writeRun(sortMemory(), run);
+                clearMemory();
+            } else {
+                scanChanges(changes -> writeRun(changes, run));
+                clearChanges();
+            }
+        } finally {
+            runs.add(run);
+        }
+    }
+
+    void scanChanges(ChangeReader reader) throws IOException, SQLException {
+        if (runs.isEmpty()) {
+            reader.readChanges(Iterators.transform(weightsByRow.entrySet().iterator(), ChangeBuffer::createChange));
+            return;
+        }
+        try (Closer closer = Closer.create()) {
+            List<Iterator<Change>> inputs = new ArrayList<>(List.of(sortMemory()));
+            for (FileBackedOutputStream run : runs) {
+                inputs.add(readRun(
+                        closer.register(new DataInputStream(run.asByteSource().openBufferedStream()))));
+            }
+            reader.readChanges(consolidateChanges(Iterators.peekingIterator(Iterators.mergeSorted(inputs, ROW_ORDER))));
+        }
+    }
+
+    /** Also deletes the files. */
+    void clearChanges() throws IOException {
+        clearMemory();
+        while (!runs.isEmpty()) {
+            runs.removeLast().reset();
+        }
+    }
+
+    private void clearMemory() {
+        weightsByRow = new HashMap<>();
+        memoryBytes = 0;
+    }
+
+    private Iterator<Change> sortMemory() {
+        return weightsByRow.entrySet().stream()
+                .map(ChangeBuffer::createChange)
+                .sorted(ROW_ORDER)
+                .iterator();
+    }
+
+    private static Change createChange(Map.Entry<String, Long> entry) {
+        return new Change(entry.getKey(), entry.getValue());
+    }
+
+    /** Writes each change as its weight, length and row, and then the weight 0. */
+    private static void writeRun(Iterator<Change> changes, FileBackedOutputStream run) throws IOException {
+        try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(run))) {
+            while (changes.hasNext()) {
+                Change change = changes.next();
+                byte[] row = change.row.getBytes(UTF_8);
+                output.writeLong(change.weight);
+                output.writeInt(row.length);
+                output.write(row);
+            }
+            output.writeLong(0);
+        }
+    }
+
+    private static Iterator<Change> readRun(DataInputStream input) {
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable Change computeNext() {
+                try {
+                    long weight = input.readLong();
+                    return weight == 0
+                            ? endOfData()
+                            : new Change(new String(input.readNBytes(input.readInt()), UTF_8), weight);
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+            }
+        };
+    }
+
+    private static Iterator<Change> consolidateChanges(PeekingIterator<Change> sorted) {
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable Change computeNext() {
+                while (sorted.hasNext()) {
+                    String row = sorted.peek().row;
+                    long weight = 0;
+                    while (sorted.hasNext() && sorted.peek().row.equals(row)) {
+                        weight = Math.addExact(weight, sorted.next().weight);
+                    }
+                    if (weight != 0) {
+                        return new Change(row, weight);
+                    }
+                }
+                return endOfData();
+            }
+        };
+    }
+}

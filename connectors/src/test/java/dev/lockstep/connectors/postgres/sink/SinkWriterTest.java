@@ -1,0 +1,81 @@
+package dev.lockstep.connectors.postgres.sink;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+final class SinkWriterTest extends SinkFixture {
+    /** Exceeds the memory that a sink has for changes. */
+    private static final String LARGE_INSERT =
+            "INSERT INTO $v_rows SELECT id, 1, id || repeat('x', 10000) FROM generate_series(1, 4000) AS id";
+
+    @Test
+    void opensNoTransactionWhileAViewIsInError() throws SQLException {
+        createLargeView();
+        CLUSTER.execute(expandName("CREATE TABLE $v_divisors (divisor bigint)"));
+        CLUSTER.execute(
+                expandName(
+                        "CREATE MATERIALIZED VIEW $v_quotients AS SELECT (12 / divisor + divisor)::int AS value FROM $v_divisors"));
+        createSink(CLUSTER, "$v, $v_quotients");
+        waitUntil(() -> assertThat(queryTarget("SELECT count(*) FROM $v")).containsExactly("0"));
+        CLUSTER.execute(expandName("INSERT INTO $v_divisors VALUES (0)"));
+        waitForFailure(CLUSTER, "division by zero");
+
+        // The sink reports the second error once it has received the rows before it.
+        CLUSTER.execute(expandName(LARGE_INSERT));
+        CLUSTER.execute(expandName("UPDATE $v_divisors SET divisor = 9999999999"));
+        waitForFailure(CLUSTER, "out of range");
+        assertThat(queryTarget(SINK_SESSIONS_QUERY + " AND xact_start IS NOT NULL"))
+                .isEmpty();
+
+        CLUSTER.execute(expandName("DELETE FROM $v_rows WHERE id > 3000"));
+        CLUSTER.execute(expandName("DELETE FROM $v_divisors"));
+        waitUntil(() -> assertThat(queryTarget("SELECT count(*) FROM $v")).containsExactly("3000"));
+    }
+
+    @Test
+    void keepsAUniqueIndexThroughALargeTransaction() throws SQLException {
+        createLargeView();
+        CLUSTER.execute(expandName(LARGE_INSERT));
+        createSink(CLUSTER, "$v");
+        waitUntil(() -> executeInTarget("CREATE UNIQUE INDEX ON $v (position)"));
+
+        // Each row takes the position of a row that is far from it in the delta.
+        CLUSTER.execute(expandName("UPDATE $v_rows SET version = -1"));
+
+        waitUntil(() -> assertThat(queryTarget("SELECT count(*) FROM $v WHERE version = -1"))
+                .containsExactly("4000"));
+    }
+
+    @Test
+    void recreatesADroppedTableOfAViewThatDoesNotChange() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        executeInTarget("DROP TABLE $v");
+
+        waitForValue("1");
+    }
+
+    @Test
+    void reconnectsToATableWithATruncatedColumnName() throws SQLException {
+        CLUSTER.execute(
+                expandName("CREATE MATERIALIZED VIEW $v AS SELECT 1 AS value, 2 AS \"%s\"".formatted("é".repeat(40))));
+        createSink(CLUSTER, "$v");
+        waitForValue("1");
+        executeInTarget("UPDATE $v SET value = 7");
+
+        CLUSTER.execute(expandName("ALTER SINK $v RESNAPSHOT"));
+
+        waitForValue("1");
+    }
+
+    private void createLargeView() {
+        CLUSTER.execute(expandName("CREATE TABLE $v_rows (id int PRIMARY KEY, version int, body text)"));
+        CLUSTER.execute(
+                expandName(
+                        "CREATE MATERIALIZED VIEW $v AS SELECT (4001 + id * version) % 4001 AS position, version, body FROM $v_rows"));
+    }
+}
