@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -20,12 +22,15 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 final class KafkaSourceIT {
@@ -77,7 +82,9 @@ final class KafkaSourceIT {
         String query = "SELECT id, count(*) FROM lenient GROUP BY id";
 
         lockstep.waitForRows(query, List.of("7|20000"));
-        assertThat(lockstep.queryRows("SELECT record_offset FROM lockstep.rejected_records"))
+        assertThat(
+                        lockstep.queryRows(
+                                "SELECT record_offset FROM lockstep.rejected_records JOIN lockstep.connectors ON id = source_id WHERE name = 'lenient'"))
                 .containsExactlyInAnyOrder("0", "1", "2", "3");
 
         try (Admin admin = broker.createAdmin()) {
@@ -93,11 +100,7 @@ final class KafkaSourceIT {
     void stopsIfUnreadRecordsWereDeleted() throws Exception {
         createTopicAndTable("expired");
         sendRecords("expired", 0, formatRecord("expired", "1"), formatRecord("expired", "2"));
-        try (Admin admin = broker.createAdmin()) {
-            admin.deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(1)))
-                    .all()
-                    .get();
-        }
+        deleteRecords("expired", 1);
         createSource("expired", ", start_offsets = '0:0'");
 
         acceptGap("expired", "unread records were deleted");
@@ -141,35 +144,132 @@ final class KafkaSourceIT {
         lockstep.waitForRows("SELECT id FROM truncated", List.of("1", "2", "4"));
     }
 
-    @Test
-    void stopsIfCompactionHasDeletedUnreadRecords() throws Exception {
-        try (Admin admin = broker.createAdmin();
-                Producer<String, String> producer = broker.createProducer(Map.of());
-                Consumer<String, String> consumer = broker.createConsumer()) {
-            Map<String, String> settings =
-                    Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
-            admin.createTopics(List.of(new NewTopic("compacted", 1, (short) 1).configs(settings)))
+    @ParameterizedTest
+    @ValueSource(strings = {"compact", "delete"})
+    void stopsIfCompactionHasDeletedUnreadRecords(String laterPolicy) throws Exception {
+        String name = "compacted_" + laterPolicy;
+        createCompactedTopicAndTable(name);
+        sendUntilCompacted(name, "1");
+        try (Admin admin = broker.createAdmin()) {
+            AlterConfigOp change =
+                    new AlterConfigOp(new ConfigEntry("cleanup.policy", laterPolicy), AlterConfigOp.OpType.SET);
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(change)))
                     .all()
                     .get();
-            consumer.assign(List.of(new TopicPartition("compacted", 0)));
-            waitUntil(() -> {
-                producer.send(new ProducerRecord<>("compacted", "key", formatRecord("compacted", "1")))
-                        .get();
-                consumer.seekToBeginning(consumer.assignment());
-                assertThat(consumer.poll(Duration.ofSeconds(1))
-                                .iterator()
-                                .next()
-                                .offset())
-                        .isPositive();
-            });
         }
-        lockstep.execute("CREATE TABLE compacted (id int PRIMARY KEY)");
-        createSource("compacted", "");
+        createSource(name, "");
 
-        waitForError("compacted", "compaction may have deleted");
-        lockstep.execute("ALTER SOURCE compacted SET (allow_compaction = true)");
-        acceptGap("compacted", "compaction may have deleted");
-        lockstep.waitForRows("SELECT id FROM compacted", List.of("1"));
+        waitForError(name, "compaction may have deleted");
+        lockstep.execute("ALTER SOURCE %s SET (allow_compaction = true)".formatted(name));
+        acceptGap(name, "compaction may have deleted");
+        lockstep.waitForRows("SELECT id FROM " + name, List.of("1"));
+    }
+
+    @Test
+    void continuesIfAllowedCompactionHasDeletedTheLastAppliedRecord() throws Throwable {
+        createCompactedTopicAndTable("superseded");
+        try (Producer<String, String> producer = broker.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>("superseded", "key", formatRecord("superseded", "1")))
+                    .get();
+        }
+        createSource("superseded", ", allow_compaction = true");
+        lockstep.waitForRows("SELECT id FROM superseded", List.of("1"));
+
+        runWhileStopped("superseded", () -> sendUntilCompacted("superseded", "2"));
+
+        lockstep.waitForRows("SELECT id FROM superseded", List.of("1", "2"));
+    }
+
+    @Test
+    void readsATransactionalTopicWhosePolicyIsCompact() throws Exception {
+        createCompactedTopicAndTable("marked");
+        try (Producer<String, String> producer = broker.createProducer(Map.of("transactional.id", "marked"))) {
+            producer.initTransactions();
+            for (String id : List.of("1", "2")) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>("marked", id, formatRecord("marked", id)))
+                        .get();
+                producer.commitTransaction();
+            }
+        }
+
+        createSource("marked", "");
+
+        lockstep.waitForRows("SELECT id FROM marked", List.of("1", "2"));
+    }
+
+    @Test
+    void stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected() throws Throwable {
+        createSourceWithRecord("retained");
+        deleteRecords("retained", 1);
+        lockstep.waitForRows("""
+                SELECT value FROM lockstep.source_positions p JOIN lockstep.connectors c ON id = source_id
+                WHERE c.name = 'retained' AND p.name = 'deleted offset of 0'""", List.of("0"));
+        runWhileStopped("retained", () -> sendRecords("retained", 0, formatRecord("retained", "2")));
+        lockstep.waitForRows("SELECT id FROM retained", List.of("1", "2"));
+
+        runWhileStopped("retained", () -> {
+            sendRecords("retained", 0, formatRecord("retained", "3"));
+            deleteRecords("retained", 2);
+        });
+
+        acceptGap("retained", "may have been truncated and refilled");
+        lockstep.waitForRows("SELECT id FROM retained", List.of("1", "2", "3"));
+    }
+
+    @Test
+    void usesStartOffsetsOnlyAtItsFirstStart() throws Throwable {
+        createSourceWithRecord("widened");
+
+        runWhileStopped("widened", () -> {
+            lockstep.execute("ALTER SOURCE widened SET (start_offsets = '0:0,1:1')");
+            try (Admin admin = broker.createAdmin()) {
+                admin.createPartitions(Map.of("widened", NewPartitions.increaseTo(2)))
+                        .all()
+                        .get();
+            }
+            sendRecords("widened", 1, formatRecord("widened", "2"), formatRecord("widened", "3"));
+        });
+
+        lockstep.waitForRows("SELECT id FROM widened", List.of("1", "2", "3"));
+    }
+
+    @Test
+    void movesNoPartitionWhileItIsAtAMalformedRecord() throws Throwable {
+        int partitionCount = 24;
+        broker.createTopic("blocked", partitionCount);
+        lockstep.execute("CREATE TABLE blocked (id int)");
+        sendRecords("blocked", 3, "{");
+        createSource("blocked", "");
+        waitForError("blocked", "malformed record");
+
+        runWhileStopped("blocked", () -> {
+            for (int partition = 0; partition < partitionCount; partition++) {
+                sendRecords("blocked", partition, formatRecord("blocked", "1"));
+            }
+        });
+        waitForError("blocked", "malformed record");
+        assertThat(lockstep.queryRows("SELECT count(*) FROM blocked")).containsExactly("0");
+
+        lockstep.execute("ALTER SOURCE blocked SET (on_error = reject)");
+        lockstep.waitForRows("SELECT count(*) FROM blocked", List.of("24"));
+    }
+
+    @Test
+    void reportsAndRejectsRecordsOfAnySize() throws Exception {
+        createTopicAndTable("oversized");
+        sendRecords(
+                "oversized",
+                0,
+                "{\"changes\":[{\"table\":\"oversized\",\"op\":\"%s\"}]}".formatted("x".repeat(5_000_000)),
+                " ".repeat(70_000_000) + formatRecord("oversized", "1"),
+                formatRecord("oversized", "2"));
+        createSource("oversized", "");
+        waitForError("oversized", "malformed record at topic=oversized partition=0 offset=0");
+
+        lockstep.execute("ALTER SOURCE oversized SET (on_error = reject)");
+
+        lockstep.waitForRows("SELECT id FROM oversized", List.of("2"));
     }
 
     @Test
@@ -278,6 +378,43 @@ final class KafkaSourceIT {
         lockstep.waitForRows("SELECT id FROM " + name, List.of("1"));
     }
 
+    private static void createCompactedTopicAndTable(String name) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            Map<String, String> settings =
+                    Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+            admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(settings)))
+                    .all()
+                    .get();
+        }
+        lockstep.execute("CREATE TABLE %s (id int PRIMARY KEY)".formatted(name));
+    }
+
+    /** Sends records of one key until the cleaner has removed offset 0. */
+    private static void sendUntilCompacted(String name, String id) throws Exception {
+        try (Producer<String, String> producer = broker.createProducer(Map.of());
+                Consumer<String, String> consumer = broker.createConsumer()) {
+            consumer.assign(List.of(new TopicPartition(name, 0)));
+            waitUntil(() -> {
+                producer.send(new ProducerRecord<>(name, "key", formatRecord(name, id)))
+                        .get();
+                consumer.seekToBeginning(consumer.assignment());
+                assertThat(consumer.poll(Duration.ofSeconds(1))
+                                .iterator()
+                                .next()
+                                .offset())
+                        .isPositive();
+            });
+        }
+    }
+
+    private static void deleteRecords(String topic, long endOffset) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(endOffset)))
+                    .all()
+                    .get();
+        }
+    }
+
     private static void createTopicAndTable(String name) throws Exception {
         broker.createTopic(name, 1);
         lockstep.execute("CREATE TABLE %s (id int)".formatted(name));
@@ -300,8 +437,8 @@ final class KafkaSourceIT {
     }
 
     private static void sendRecords(String topic, int partition, String... values) throws Exception {
-        try (Producer<String, String> producer =
-                broker.createProducer(Map.of("compression.type", "zstd", "max.request.size", 4 << 20))) {
+        try (Producer<String, String> producer = broker.createProducer(
+                Map.of("compression.type", "zstd", "max.request.size", 80 << 20, "buffer.memory", 80 << 20))) {
             for (String value : values) {
                 producer.send(new ProducerRecord<>(topic, partition, null, value))
                         .get();

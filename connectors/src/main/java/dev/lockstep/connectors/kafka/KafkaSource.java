@@ -9,10 +9,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Applies each record of a topic as one transaction, in the order of its partition. The position of a partition is the
@@ -20,6 +19,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 public final class KafkaSource implements Connector {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
+    private static final Duration LEADER_CHANGE_DELAY = Duration.ofMillis(50);
 
     private final ConnectorContext context;
 
@@ -31,22 +31,41 @@ public final class KafkaSource implements Connector {
     }
 
     @Override
-    public void runAttempt() {
+    public void runAttempt() throws InterruptedException {
         try (SourceWriter writer = SourceWriter.open(context)) {
-            SourceState state = new SourceState(context, writer);
-            try (Admin admin = Admin.create(KafkaSettings.createClientSettings(context));
-                    Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(
-                            KafkaSettings.createConsumerSettings(context),
-                            new ByteArrayDeserializer(),
-                            new ByteArrayDeserializer())) {
-                TopicReader reader = new TopicReader(
-                        context, consumer, new TopicMetadata(admin, context.getOption("topic")), writer);
-                if (state.isGapAccepted()) {
-                    state.revealTables();
-                    reader.acceptGap();
+            String configuredServers = context.getOption("bootstrap_servers");
+            String servers = configuredServers;
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    readFromLeaders(servers, writer);
+                } catch (LeaderChangeException change) {
+                    Node broker = change.getInformedBroker();
+                    servers = broker == null ? configuredServers : Utils.formatAddress(broker.host(), broker.port());
+                    writer.rollBackTransaction();
+                    writer.saveCommitted();
+                    Thread.sleep(LEADER_CHANGE_DELAY);
                 }
+            }
+        }
+    }
+
+    private void readFromLeaders(String bootstrapServers, SourceWriter writer) {
+        SourceState state = new SourceState(context, writer);
+        Map<String, Object> settings = KafkaSettings.createClientSettings(context, bootstrapServers);
+        try (Admin admin = Admin.create(settings);
+                BrokerClient metadataClient = new BrokerClient(settings);
+                BrokerClient fetchClient = new BrokerClient(settings)) {
+            TopicReader reader = new TopicReader(
+                    context, new TopicMetadata(admin, context.getOption("topic")), metadataClient, fetchClient, writer);
+            if (state.isGapAccepted()) {
+                state.revealTables();
+                reader.acceptGap();
+            }
+            try {
+                reader.startReading();
                 copyRecords(reader, writer);
             } catch (GapException gap) {
+                reader.requireEndOffsets();
                 throw state.saveGap(String.valueOf(gap.getMessage()));
             }
         }
@@ -60,7 +79,9 @@ public final class KafkaSource implements Connector {
             reader.applyRecords();
             if (progressTimer.restartIfElapsed()) {
                 newest = fetchWatermark(reader);
-                context.reportPosition(formatOffsets(writer.getSavedPositions()));
+                if (!reader.isAtMalformedRecord()) {
+                    context.reportPosition(formatOffsets(writer.getSavedPositions()));
+                }
             }
             if (reader.hasReached(pending.endOffsets)) {
                 writer.commitCurrentAsOf(pending.timestamp);
@@ -70,8 +91,15 @@ public final class KafkaSource implements Connector {
         }
     }
 
+    /** Returns a watermark that claims nothing if the leaders cannot be confirmed. */
     private Watermark fetchWatermark(TopicReader reader) {
-        return new Watermark(context.getCluster().gateway().getPublishedTimestamp(), reader.refreshPartitions());
+        long timestamp = context.getCluster().gateway().getPublishedTimestamp();
+        Map<TopicPartition, Long> endOffsets = reader.fetchEndOffsets();
+        if (endOffsets == null) {
+            return new Watermark(0, Map.of());
+        }
+        reader.checkEndOffsets(endOffsets);
+        return new Watermark(timestamp, endOffsets);
     }
 
     /** Uses the syntax of the option {@code start_offsets}. */

@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.connectors.source.SourceWriter;
-import dev.lockstep.core.Hashing;
 import java.util.Optional;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -15,8 +12,12 @@ import org.apache.kafka.common.TopicPartition;
  * lost records, so reading resumes at that record, and continues only if it is unchanged.
  */
 final class PartitionCursor {
+    /** A position that exists once all cursors record the deletion of their last records. */
+    static final String RECORDS_DELETIONS_NAME = "records_deletions";
+
     private final TopicPartition partition;
     private final SourceWriter writer;
+    private final boolean allowsCompaction;
     private final String offsetName;
 
     /** The last record's leader epoch and checksum, in 32 bits each. */
@@ -28,88 +29,204 @@ final class PartitionCursor {
     /** The offset before which an operator has accepted missing records. */
     private final String acceptedOffsetName;
 
+    /** The offset of a last record that retention deleted while the source was connected. */
+    private final String deletedOffsetName;
+
+    /** The offset of the last malformed record at which the source has stopped. */
+    private final String malformedOffsetName;
+
+    /** The next offset to examine. It precedes the position until the last record is read again. */
+    private long readOffset;
+
     private boolean isVerified;
 
-    PartitionCursor(TopicPartition partition, SourceWriter writer) {
+    /** Whether the next fetch must check that the last record's leader epoch reaches {@link #readOffset}. */
+    private boolean needsEpochCheck;
+
+    PartitionCursor(TopicPartition partition, SourceWriter writer, boolean allowsCompaction) {
         this.partition = partition;
         this.writer = writer;
+        this.allowsCompaction = allowsCompaction;
         offsetName = getOffsetName(partition);
         fingerprintName = "fingerprint of " + offsetName;
         skippedCountName = "skipped count of " + offsetName;
         acceptedOffsetName = "accepted offset of " + offsetName;
+        deletedOffsetName = "deleted offset of " + offsetName;
+        malformedOffsetName = "malformed offset of " + offsetName;
     }
 
     static String getOffsetName(TopicPartition partition) {
         return Integer.toString(partition.partition());
     }
 
-    long getNextOffset() {
-        return requireNonNull(writer.getPosition(offsetName));
+    TopicPartition getPartition() {
+        return partition;
     }
 
-    /** Returns where reading must resume, in a partition that begins at {@code firstOffset}. */
-    OffsetAndMetadata rewindToLastRecord(long firstOffset) {
-        Long fingerprint = writer.getPosition(fingerprintName);
-        isVerified = fingerprint == null || getLastRecordOffset() < firstOffset;
-        // The client checks that the epoch reaches the offset, which detects most truncations without the record.
-        Optional<Integer> leaderEpoch = Optional.ofNullable(fingerprint)
-                .map(value -> (int) (value >> Integer.SIZE))
-                .filter(epoch -> epoch >= 0 && isVerified && getSkippedCount() == 0);
-        return new OffsetAndMetadata(isVerified ? getNextOffset() : getLastRecordOffset(), leaderEpoch, "");
+    long getReadOffset() {
+        return readOffset;
     }
 
-    /** Returns whether {@code record} is the last applied one, read again. */
-    boolean verifyRepetition(ConsumerRecord<byte[], byte[]> record) {
-        if (isVerified && record.offset() >= getNextOffset()) {
-            return false;
+    /** Returns the epoch that the broker must compare with its log, which detects most truncations without the record. */
+    Optional<Integer> getUnverifiedEpoch() {
+        return needsEpochCheck ? getLastEpoch() : Optional.empty();
+    }
+
+    /** Starts reading a partition that begins at {@code firstOffset}. Throws if the position cannot be verified. */
+    void rewindToLastRecord(long firstOffset) {
+        boolean hasFingerprint = writer.getPosition(fingerprintName) != null;
+        if (!hasFingerprint) {
+            // The record before the position becomes the last one.
+            isVerified = true;
+            readOffset = getNextOffset() > firstOffset ? getNextOffset() - 1 : getNextOffset();
+            return;
         }
-        if (isVerified
-                || record.offset() != getLastRecordOffset()
-                || computeFingerprint(record) != requireNonNull(writer.getPosition(fingerprintName))) {
+        isVerified = getLastRecordOffset() < firstOffset;
+        if (isVerified && writer.getPosition(RECORDS_DELETIONS_NAME) == null) {
+            recordFirstOffset(firstOffset);
+        }
+        if (isVerified && firstOffset <= getNextOffset() && !isDeletionRecorded()) {
+            throw createUnverifiableError("retention", "");
+        }
+        readOffset = isVerified ? getNextOffset() : getLastRecordOffset();
+        needsEpochCheck = !isVerified || getSkippedCount() == 0;
+    }
+
+    /** Notes a fetch without an error or a diverging epoch, from a partition that begins at {@code firstOffset}. */
+    void recordFetch(long firstOffset) {
+        needsEpochCheck = false;
+        if (isVerified && writer.getPosition(fingerprintName) != null) {
+            recordFirstOffset(firstOffset);
+        }
+    }
+
+    /** Verifies an applied record, or commits a new one with what {@code applier} adds to the open transaction. */
+    void readRecord(long offset, long fingerprint, Runnable applier) {
+        if (offset < readOffset) {
+            return;
+        }
+        passDeletedOffsets(offset);
+        Long lastFingerprint = writer.getPosition(fingerprintName);
+        if (offset >= getNextOffset()) {
+            applier.run();
+            commitRecord(offset, fingerprint);
+        } else if (lastFingerprint == null) {
+            commitRecord(offset, fingerprint);
+        } else if (isVerified || fingerprint != lastFingerprint) {
             throw createTruncationError();
         }
         isVerified = true;
-        return true;
+        readOffset = offset + 1;
     }
 
-    /** Returns whether a jump to {@code offset} would pass offsets that no operator has accepted as missing. */
-    boolean skipsOffsets(long offset) {
-        return offset > getNextOffset() && offset > requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L);
+    /** Moves to endOffset past offsets that compaction has removed from the log. Throws if they may have been needed. */
+    void passDeletedOffsets(long endOffset) {
+        if (endOffset <= readOffset) {
+            return;
+        }
+        long requiredOffset = Math.max(getNextOffset(), requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L));
+        String advice = "; set allow_compaction = true if each record supersedes the earlier ones of its key";
+        if (!allowsCompaction && endOffset > requiredOffset) {
+            throw new GapException(
+                    "partition=%s has no records from offset=%d to %d, which compaction may have deleted%s",
+                    partition, Math.max(readOffset, requiredOffset), endOffset - 1, advice);
+        }
+        if (!allowsCompaction && !isVerified) {
+            throw createUnverifiableError("compaction", advice);
+        }
+        isVerified = true;
+        readOffset = endOffset;
+    }
+
+    /** Moves to endOffset past a transaction marker or aborted records. */
+    void passUnreadableOffsets(long endOffset) {
+        if (endOffset > readOffset) {
+            if (!isVerified) {
+                throw createTruncationError();
+            }
+            readOffset = endOffset;
+        }
+    }
+
+    /** Commits the position past the offsets without a record that precede {@link #readOffset}. */
+    void commitSkip() {
+        if (readOffset > getNextOffset()) {
+            writer.putPosition(skippedCountName, readOffset - getLastRecordOffset() - 1);
+            writer.commitTransaction(offsetName, readOffset);
+        }
+    }
+
+    /** Commits that the source stops at the record that is being read. No transaction may be open. */
+    void commitMalformedRecord() {
+        commitSkip();
+        if (!isAtMalformedRecord()) {
+            writer.commitTransaction(malformedOffsetName, readOffset);
+        }
+    }
+
+    boolean isAtMalformedRecord() {
+        return Long.valueOf(getNextOffset()).equals(writer.getPosition(malformedOffsetName));
     }
 
     boolean hasReached(long offset) {
-        return isVerified && getNextOffset() >= offset;
+        return isVerified && !needsEpochCheck && getNextOffset() >= offset;
     }
 
-    void checkEndOffset(long endOffset) {
-        if (endOffset < getNextOffset()) {
+    /** Throws if the log of the partition's confirmed leader, which has leaderEpoch, lacks applied records. */
+    void checkEndOffset(long endOffset, int leaderEpoch) {
+        if (endOffset < getNextOffset() || (leaderEpoch >= 0 && getLastEpoch().orElse(0) > leaderEpoch)) {
             throw createTruncationError();
         }
-    }
-
-    /** Commits the open transaction, which holds the changes of {@code record}. */
-    void commitRecord(ConsumerRecord<byte[], byte[]> record) {
-        if (getSkippedCount() > 0) {
-            writer.removePosition(skippedCountName);
-        }
-        writer.putPosition(fingerprintName, computeFingerprint(record));
-        writer.commitTransaction(offsetName, record.offset() + 1);
-    }
-
-    /** Moves past offsets without a record, such as transaction markers. */
-    void commitSkip(long offset) {
-        if (!isVerified) {
-            throw createTruncationError();
-        }
-        writer.putPosition(skippedCountName, offset - getLastRecordOffset() - 1);
-        writer.commitTransaction(offsetName, offset);
     }
 
     /** Continues at {@code offset} from the open transaction on, whatever is missing before {@code endOffset}. */
     void acceptGap(long offset, long endOffset) {
         writer.removePosition(fingerprintName);
+        writer.removePosition(deletedOffsetName);
+        writer.removePosition(malformedOffsetName);
         writer.putPosition(acceptedOffsetName, endOffset);
         writer.putPosition(offsetName, offset);
+    }
+
+    GapException createTruncationError() {
+        return new GapException(
+                "the log of partition=%s was truncated: it no longer has the records before offset=%d that were applied",
+                partition, getNextOffset());
+    }
+
+    private GapException createUnverifiableError(String cause, String advice) {
+        return new GapException(
+                "%s has deleted the last applied record of partition=%s, at offset=%d, while the source was disconnected,"
+                        + " so the log may have been truncated and refilled%s",
+                cause, partition, getLastRecordOffset(), advice);
+    }
+
+    private void commitRecord(long offset, long fingerprint) {
+        if (getSkippedCount() > 0) {
+            writer.removePosition(skippedCountName);
+        }
+        writer.putPosition(fingerprintName, fingerprint);
+        writer.commitTransaction(offsetName, offset + 1);
+    }
+
+    private void recordFirstOffset(long firstOffset) {
+        if (getLastRecordOffset() < firstOffset && !isDeletionRecorded()) {
+            writer.commitTransaction(deletedOffsetName, getLastRecordOffset());
+        }
+    }
+
+    private boolean isDeletionRecorded() {
+        return Long.valueOf(getLastRecordOffset()).equals(writer.getPosition(deletedOffsetName));
+    }
+
+    private Optional<Integer> getLastEpoch() {
+        return Optional.ofNullable(writer.getPosition(fingerprintName))
+                .map(fingerprint -> (int) (fingerprint >> Integer.SIZE))
+                .filter(epoch -> epoch >= 0);
+    }
+
+    private long getNextOffset() {
+        return requireNonNull(writer.getPosition(offsetName));
     }
 
     private long getSkippedCount() {
@@ -118,17 +235,5 @@ final class PartitionCursor {
 
     private long getLastRecordOffset() {
         return getNextOffset() - getSkippedCount() - 1;
-    }
-
-    private GapException createTruncationError() {
-        return new GapException(
-                "the log of partition=%s was truncated: it no longer has the records before offset=%d that were applied",
-                partition, getNextOffset());
-    }
-
-    private static long computeFingerprint(ConsumerRecord<byte[], byte[]> record) {
-        byte[] value = requireNonNullElse(record.value(), new byte[0]);
-        int checksum = Hashing.computeChecksum(value, 0, value.length) ^ Long.hashCode(record.timestamp());
-        return (long) record.leaderEpoch().orElse(-1) << Integer.SIZE | Integer.toUnsignedLong(checksum);
     }
 }

@@ -16,7 +16,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one record into one transaction: its changes, or its row in {@code lockstep.rejected_records}. */
 final class RecordApplier {
@@ -36,31 +37,33 @@ final class RecordApplier {
         rejectionDraft = context.getCluster().createDraft(ConnectorTable.REJECTED_RECORDS, writer.getBuilder());
     }
 
-    /** Adds to the open transaction, which the caller commits. */
-    void addRecord(ConsumerRecord<byte[], byte[]> record) {
+    /** Adds the record that cursor is reading to the open transaction, which the caller commits. */
+    void addRecord(PartitionCursor cursor, byte @Nullable [] value) {
         try {
-            if (record.value() == null || !reader.readTransaction(new ByteArrayInputStream(record.value()))) {
-                rejectRecord(record, "the record has no value");
+            if (value == null || !reader.readTransaction(new ByteArrayInputStream(value))) {
+                rejectRecord(cursor, "the record has no value");
             }
         } catch (LockstepException | IOException failure) {
-            rejectRecord(record, String.valueOf(failure.getMessage()));
+            rejectRecord(cursor, String.valueOf(failure.getMessage()));
         }
     }
 
-    private void rejectRecord(ConsumerRecord<byte[], byte[]> record, String error) {
+    void rejectRecord(PartitionCursor cursor, String error) {
+        TopicPartition partition = cursor.getPartition();
         writer.rollBackTransaction();
         if (context.getOption("on_error").equals("stop")) {
+            cursor.commitMalformedRecord();
             writer.saveCommitted();
-            context.reportPosition(KafkaSource.formatOffsets(writer.getSavedPositions()));
+            context.reportStoppedPosition(KafkaSource.formatOffsets(writer.getSavedPositions()));
             throw ConnectorException.createPermanent(
                     "malformed record at topic=%s partition=%d offset=%d: %s",
-                    record.topic(), record.partition(), record.offset(), error);
+                    partition.topic(), partition.partition(), cursor.getReadOffset(), error);
         }
         Drafts.insertRow(
                 rejectionDraft,
                 (long) context.getDefinition().id(),
-                (long) record.partition(),
-                record.offset(),
+                (long) partition.partition(),
+                cursor.getReadOffset(),
                 context.redactSecrets(error));
     }
 

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -14,41 +17,52 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 
-/** Blocking requests about one topic. The consumer retries silently, so these also reveal an unreachable broker. */
+/** Blocking requests about one topic. */
 record TopicMetadata(Admin admin, String topic) {
-    /** {@code idHash} changes when the topic is deleted and created again. */
-    record Description(long idHash, List<TopicPartition> partitions) {}
+    /**
+     * One broker's view of the topic.
+     *
+     * @param id changes when the topic is deleted and created again
+     * @param followers the running brokers that have a replica which they do not lead
+     */
+    record Description(Uuid id, Map<TopicPartition, Node> leaders, Set<Node> followers) {
+        long getIdHash() {
+            return id.getMostSignificantBits() ^ id.getLeastSignificantBits();
+        }
+
+        Set<TopicPartition> getPartitions() {
+            return leaders.keySet();
+        }
+    }
 
     Description fetchDescription() {
         TopicDescription description =
                 requireNonNull(awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
                         .get(topic));
-        Uuid id = description.topicId();
-        return new Description(
-                id.getMostSignificantBits() ^ id.getLeastSignificantBits(),
-                description.partitions().stream()
-                        .map(partition -> new TopicPartition(topic, partition.partition()))
-                        .toList());
+        Map<TopicPartition, Node> leaders = new HashMap<>();
+        Set<Node> followers = new HashSet<>();
+        for (TopicPartitionInfo info : description.partitions()) {
+            TopicPartition partition = new TopicPartition(topic, info.partition());
+            if (info.leader() == null || info.leader().isEmpty()) {
+                throw ConnectorException.createTransient("partition=%s has no leader", partition);
+            }
+            leaders.put(partition, info.leader());
+            info.replicas().stream()
+                    .filter(replica ->
+                            !replica.isEmpty() && replica.id() != info.leader().id())
+                    .forEach(followers::add);
+        }
+        return new Description(description.topicId(), leaders, followers);
     }
 
-    Map<TopicPartition, Long> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
-        return Maps.transformValues(
-                awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> spec)).all()), ListOffsetsResultInfo::offset);
-    }
-
-    boolean fetchIsCompacted() {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        return requireNonNull(
-                        awaitResult(admin.describeConfigs(List.of(resource)).all())
-                                .get(resource))
-                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-                .value()
-                .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+    /** The latest offsets come with the epochs of the leaders that have answered. */
+    Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+        return awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> spec)).all());
     }
 
     private <T> T awaitResult(KafkaFuture<T> future) {

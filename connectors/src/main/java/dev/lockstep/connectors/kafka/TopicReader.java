@@ -3,92 +3,129 @@ package dev.lockstep.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
-import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
-/** Applies a topic's records from the saved positions on, and throws a {@link GapException} if any are missing. */
+/**
+ * Applies a topic's records from the saved positions on, and throws a {@link GapException} if any are missing. It reads from the
+ * leaders that it finds at its start, and throws a {@link LeaderChangeException} once they or the partitions have changed.
+ */
 final class TopicReader {
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
     private static final String TOPIC_ID_NAME = "topic_id";
 
-    private final Consumer<byte[], byte[]> consumer;
+    private final ConnectorContext context;
     private final TopicMetadata metadata;
+    private final LeaderVerifier leaderVerifier;
     private final SourceWriter writer;
-    private final RecordApplier applier;
-    private final boolean allowsCompaction;
-    private final Metric connectionCount;
-    private final Map<Integer, Long> startOffsets = new HashMap<>();
-    private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
-    private Object verifiedConnectionCount;
-
-    /** Whether the cleanup policy was read after the last fetch. */
-    private boolean isPolicyChecked;
+    private final BatchReader batchReader;
+    private final TopicMetadata.Description topic;
+    private final Map<TopicPartition, Integer> epochs;
+    private final RecordFetcher fetcher;
+    private final Map<TopicPartition, PartitionCursor> cursors;
 
     TopicReader(
-            ConnectorContext context, Consumer<byte[], byte[]> consumer, TopicMetadata metadata, SourceWriter writer) {
-        this.consumer = consumer;
+            ConnectorContext context,
+            TopicMetadata metadata,
+            BrokerClient metadataClient,
+            BrokerClient fetchClient,
+            SourceWriter writer) {
+        this.context = context;
         this.metadata = metadata;
         this.writer = writer;
-        applier = new RecordApplier(context, writer);
-        allowsCompaction =
+        leaderVerifier = new LeaderVerifier(metadataClient, metadata.topic());
+        batchReader = new BatchReader(new RecordApplier(context, writer));
+        topic = metadata.fetchDescription();
+        epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
+        fetcher = new RecordFetcher(fetchClient, topic.leaders(), epochs);
+        boolean allowsCompaction =
                 Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
-        connectionCount = consumer.metrics().values().stream()
-                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
-                .findFirst()
-                .orElseThrow();
-        verifiedConnectionCount = connectionCount.metricValue();
-        for (String item : context.getOption("start_offsets").split(",")) {
-            if (!item.isEmpty()) {
-                String[] parts = item.strip().split(":");
-                startOffsets.put(Integer.parseInt(parts[0]), Long.parseLong(parts[1]));
-            }
-        }
+        cursors = Maps.toMap(
+                topic.getPartitions(), partition -> new PartitionCursor(partition, writer, allowsCompaction));
     }
 
     /** Moves each position to the nearest offset that exists, and commits the open transaction. */
     void acceptGap() {
-        TopicMetadata.Description topic = metadata.fetchDescription();
-        boolean isReplaced = !Long.valueOf(topic.idHash()).equals(writer.getPosition(TOPIC_ID_NAME));
-        Map<TopicPartition, Long> firstOffsets = metadata.fetchOffsets(topic.partitions(), OffsetSpec.earliest());
+        boolean isReplaced = !Long.valueOf(topic.getIdHash()).equals(writer.getPosition(TOPIC_ID_NAME));
+        Map<TopicPartition, Long> firstOffsets = fetchFirstOffsets();
+        Map<TopicPartition, Long> endOffsets = requireEndOffsets();
         if (isReplaced) {
             writer.getSavedPositions().keySet().stream()
                     .filter(name -> name.matches("(.* of )?\\d+"))
                     .forEach(writer::removePosition);
         }
-        metadata.fetchOffsets(topic.partitions(), OffsetSpec.latest()).forEach((partition, endOffset) -> {
+        endOffsets.forEach((partition, endOffset) -> {
             long offset = isReplaced
                     ? 0
                     : requireNonNullElse(writer.getPosition(PartitionCursor.getOffsetName(partition)), 0L);
-            new PartitionCursor(partition, writer)
+            getCursor(partition)
                     .acceptGap(Math.clamp(offset, requireNonNull(firstOffsets.get(partition)), endOffset), endOffset);
         });
-        writer.commitTransaction(TOPIC_ID_NAME, topic.idHash());
+        writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
     }
 
-    /** Starts reading the partitions that are new, and returns the end offsets of all. */
-    Map<TopicPartition, Long> refreshPartitions() {
-        TopicMetadata.Description topic = fetchUnchangedTopic();
-        if (!cursors.keySet().containsAll(topic.partitions())) {
-            addPartitions(topic.partitions());
-            writer.commitTransaction(TOPIC_ID_NAME, topic.idHash());
-            consumer.assign(cursors.keySet());
-            rewindPartitions();
+    /** Gives each partition a position, and starts at its last applied record. */
+    void startReading() {
+        if (requireNonNullElse(writer.getPosition(TOPIC_ID_NAME), topic.getIdHash()) != topic.getIdHash()) {
+            throw new GapException("topic \"%s\" was replaced", metadata.topic());
         }
-        Map<TopicPartition, Long> endOffsets = metadata.fetchOffsets(cursors.keySet(), OffsetSpec.latest());
-        endOffsets.forEach((partition, endOffset) -> getCursor(partition).checkEndOffset(endOffset));
+        Map<TopicPartition, Long> firstOffsets = fetchFirstOffsets();
+        // Only the partitions of the source's first start may lack their oldest records.
+        boolean isFirstStart = KafkaSource.formatOffsets(writer.getPositions()).isEmpty();
+        Map<TopicPartition, Long> startOffsets = isFirstStart ? listStartOffsets(firstOffsets) : Map.of();
+        for (TopicPartition partition : cursors.keySet()) {
+            String name = PartitionCursor.getOffsetName(partition);
+            if (writer.getPosition(name) == null) {
+                writer.putPosition(name, startOffsets.getOrDefault(partition, 0L));
+            }
+        }
+        writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
+        firstOffsets.forEach((partition, firstOffset) -> getCursor(partition).rewindToLastRecord(firstOffset));
+        writer.commitTransaction(PartitionCursor.RECORDS_DELETIONS_NAME, 1);
+    }
+
+    /** Returns offsets that include every record acknowledged before this call, or null if the leaders cannot be confirmed. */
+    @Nullable
+    Map<TopicPartition, Long> fetchEndOffsets() {
+        TopicMetadata.Description current = fetchUnchangedTopic();
+        Map<TopicPartition, ListOffsetsResultInfo> offsets =
+                metadata.fetchOffsets(cursors.keySet(), OffsetSpec.latest());
+        if (!getEpochs(offsets).equals(epochs)) {
+            throw new LeaderChangeException(null);
+        }
+        return leaderVerifier.confirmEpochs(current, epochs)
+                ? Maps.transformValues(offsets, ListOffsetsResultInfo::offset)
+                : null;
+    }
+
+    /** Like {@link #fetchEndOffsets}, but throws unless the leaders are confirmed. A deposed one may lack any records. */
+    Map<TopicPartition, Long> requireEndOffsets() {
+        Map<TopicPartition, Long> endOffsets = fetchEndOffsets();
+        if (endOffsets == null) {
+            throw ConnectorException.createTransient(
+                    "a replica of topic \"%s\" does not answer, so its leaders cannot be confirmed", metadata.topic());
+        }
         return endOffsets;
+    }
+
+    /** Throws if the partitions end before their positions. No record may have been applied since endOffsets were fetched. */
+    void checkEndOffsets(Map<TopicPartition, Long> endOffsets) {
+        endOffsets.forEach((partition, endOffset) ->
+                getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition))));
     }
 
     boolean hasReached(Map<TopicPartition, Long> offsets) {
@@ -96,91 +133,77 @@ final class TopicReader {
                 .allMatch(entry -> getCursor(entry.getKey()).hasReached(entry.getValue()));
     }
 
-    /** Applies the records of one poll. */
+    boolean isAtMalformedRecord() {
+        return cursors.values().stream().anyMatch(PartitionCursor::isAtMalformedRecord);
+    }
+
+    /** Applies the records that have arrived. While the source is at a malformed record, no other partition moves. */
     void applyRecords() {
-        ConsumerRecords<byte[], byte[]> records = pollRecords();
-        // A broker that lost records without a new leader epoch has restarted, so its connection is new.
-        if (!verifiedConnectionCount.equals(connectionCount.metricValue())) {
-            rewindPartitions();
-            return;
-        }
-        if (!records.nextOffsets().isEmpty()) {
+        Collection<PartitionCursor> readCursors = isAtMalformedRecord()
+                ? cursors.values().stream()
+                        .filter(PartitionCursor::isAtMalformedRecord)
+                        .toList()
+                : cursors.values();
+        Map<TopicPartition, FetchResponseData.PartitionData> partitions = fetcher.pollPartitions(readCursors);
+        if (partitions.values().stream().anyMatch(data -> FetchResponse.recordsSize(data) > 0)) {
             fetchUnchangedTopic();
-            isPolicyChecked = false;
         }
-        records.nextOffsets().forEach((partition, next) -> {
+        partitions.forEach((partition, data) -> {
             PartitionCursor cursor = getCursor(partition);
-            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-                if (!cursor.verifyRepetition(record)) {
-                    checkSkip(partition, record.offset());
-                    applier.addRecord(record);
-                    cursor.commitRecord(record);
-                }
-            }
-            if (next.offset() > cursor.getNextOffset()) {
-                checkSkip(partition, next.offset());
-                cursor.commitSkip(next.offset());
-            }
+            checkFetch(cursor, data);
+            cursor.recordFetch(data.logStartOffset());
+            batchReader.applyBatches(cursor, data);
         });
     }
 
-    private ConsumerRecords<byte[], byte[]> pollRecords() {
-        try {
-            return consumer.poll(POLL_TIMEOUT);
-        } catch (OffsetOutOfRangeException failure) {
-            fetchUnchangedTopic();
+    private static void checkFetch(PartitionCursor cursor, FetchResponseData.PartitionData data) {
+        Errors error = Errors.forCode(data.errorCode());
+        if (error == Errors.OFFSET_OUT_OF_RANGE) {
             throw new GapException(
-                    "Kafka does not have the offsets %s: %sthe log was truncated",
-                    failure.offsetOutOfRangePartitions(),
-                    failure instanceof LogTruncationException ? "" : "unread records were deleted, or ");
+                    "partition=%s does not have offset=%d: unread records were deleted, or the log was truncated",
+                    cursor.getPartition(), cursor.getReadOffset());
+        }
+        if (error.exception() instanceof InvalidMetadataException || error == Errors.UNKNOWN_LEADER_EPOCH) {
+            throw new LeaderChangeException(null);
+        }
+        error.maybeThrow();
+        if (FetchResponse.isDivergingEpoch(data)) {
+            throw cursor.createTruncationError();
         }
     }
 
-    /** Only the partitions of the source's first start may lack their oldest records. */
-    private void addPartitions(List<TopicPartition> partitions) {
-        Map<TopicPartition, Long> firstOffsets =
-                writer.getPosition(PartitionCursor.getOffsetName(partitions.getFirst())) == null
-                        ? metadata.fetchOffsets(partitions, OffsetSpec.earliest())
-                        : Map.of();
-        for (TopicPartition partition : partitions) {
-            cursors.put(partition, new PartitionCursor(partition, writer));
-            String name = PartitionCursor.getOffsetName(partition);
-            if (writer.getPosition(name) == null) {
-                writer.putPosition(
-                        name,
-                        startOffsets.getOrDefault(partition.partition(), firstOffsets.getOrDefault(partition, 0L)));
+    private Map<TopicPartition, Long> listStartOffsets(Map<TopicPartition, Long> firstOffsets) {
+        Map<TopicPartition, Long> startOffsets = new HashMap<>(firstOffsets);
+        for (String item :
+                Splitter.on(',').trimResults().omitEmptyStrings().split(context.getOption("start_offsets"))) {
+            List<String> parts = Splitter.on(':').splitToList(item);
+            TopicPartition partition = new TopicPartition(metadata.topic(), Integer.parseInt(parts.get(0)));
+            if (startOffsets.put(partition, Long.parseLong(parts.get(1))) == null) {
+                throw ConnectorException.createPermanent(
+                        "start_offsets names partition=%s, which does not exist", partition);
             }
         }
+        return startOffsets;
     }
 
-    private void rewindPartitions() {
-        verifiedConnectionCount = connectionCount.metricValue();
-        metadata.fetchOffsets(cursors.keySet(), OffsetSpec.earliest())
-                .forEach((partition, firstOffset) ->
-                        consumer.seek(partition, getCursor(partition).rewindToLastRecord(firstOffset)));
+    private Map<TopicPartition, Long> fetchFirstOffsets() {
+        return Maps.transformValues(
+                metadata.fetchOffsets(cursors.keySet(), OffsetSpec.earliest()), ListOffsetsResultInfo::offset);
     }
 
     /** Topic ids are never reused, so all records fetched before a success belong to the saved topic. */
     private TopicMetadata.Description fetchUnchangedTopic() {
-        TopicMetadata.Description topic = metadata.fetchDescription();
-        if (requireNonNullElse(writer.getPosition(TOPIC_ID_NAME), topic.idHash()) != topic.idHash()) {
-            throw new GapException("topic \"%s\" was replaced", metadata.topic());
+        TopicMetadata.Description current = metadata.fetchDescription();
+        if (!current.id().equals(topic.id()) || !current.leaders().equals(topic.leaders())) {
+            throw new LeaderChangeException(null);
         }
-        return topic;
+        return current;
     }
 
-    /** A consumer cannot tell a compacted record from a transaction marker. */
-    private void checkSkip(TopicPartition partition, long offset) {
-        if (allowsCompaction || isPolicyChecked || !getCursor(partition).skipsOffsets(offset)) {
-            return;
-        }
-        if (metadata.fetchIsCompacted()) {
-            throw new GapException(
-                    "partition=%s has no records from offset=%d to %d, which compaction may have deleted;"
-                            + " set allow_compaction = true if each record supersedes the earlier ones of its key",
-                    partition, getCursor(partition).getNextOffset(), offset - 1);
-        }
-        isPolicyChecked = true;
+    /** Returns -1 for a broker that reports no epoch. */
+    private static Map<TopicPartition, Integer> getEpochs(Map<TopicPartition, ListOffsetsResultInfo> latestOffsets) {
+        return Map.copyOf(Maps.transformValues(
+                latestOffsets, offset -> offset.leaderEpoch().orElse(-1)));
     }
 
     private PartitionCursor getCursor(TopicPartition partition) {

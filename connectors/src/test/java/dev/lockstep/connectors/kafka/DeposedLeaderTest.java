@@ -1,0 +1,47 @@
+package dev.lockstep.connectors.kafka;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The source bootstraps from a leader that never learns that its follower has succeeded it. */
+final class DeposedLeaderTest extends KafkaFixture {
+    @Test
+    void movesToTheNewLeader() {
+        electNewLeader(3);
+
+        waitForRowCount(3);
+    }
+
+    @Test
+    void findsNoGapInTheShorterLogOfTheOldLeader() {
+        electNewLeader(3);
+        bootstrapFrom(follower);
+        waitForRowCount(3);
+
+        int connectionCount = leader.getConnectionCount();
+        bootstrapFrom(leader);
+        waitUntil(() -> assertThat(leader.getConnectionCount()).isGreaterThan(connectionCount));
+        electNewLeader(4);
+
+        waitForRowCount(4);
+    }
+
+    @Test
+    void claimsNoFreshnessWhileAReplicaDoesNotAnswer() throws IOException {
+        follower.close();
+
+        waitForState("lagging");
+    }
+
+    private void electNewLeader(int recordCount) {
+        follower.setState(new FakeBroker.State(List.of(follower), 1, listRecords(recordCount)));
+    }
+
+    private void bootstrapFrom(FakeBroker broker) {
+        execute("ALTER SOURCE $t SET (bootstrap_servers = '127.0.0.1:%d')".formatted(broker.getPort()));
+    }
+}

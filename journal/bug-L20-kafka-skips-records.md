@@ -1,0 +1,38 @@
+# L20: a Kafka source skipped records without a gap
+
+## How it showed
+
+Found by independent model-run tests of the connectors and the documented limits. Records were missing after a new partition met stale
+`start_offsets`, after a compacted topic was set back to `delete`, and after a restored broker was refilled and trimmed exactly to the
+position.
+
+## Cause
+
+- `start_offsets` applied to every partition without a position.
+- A consumer shows a compacted record and a transaction marker alike, so the source asked for the current cleanup policy.
+- Once retention had deleted the last applied record, only its leader epoch was checked, and a restored broker reuses that.
+
+## Fix
+
+- `start_offsets` count only at the first start, which fails if they name a missing partition.
+- The source fetches raw record batches instead of using a consumer (`RecordFetcher`, `BatchReader`). An offset without a record,
+  marker or aborted record is a gap.
+- A log that was refilled and trimmed cannot be told from one that was only trimmed, so a last record that vanishes during a
+  disconnection is a gap. A connected source records each deletion that it sees, so that idle partitions do not cause gaps later.
+  Positions from before this change are taken as they are, once.
+
+## Alternatives
+
+An earlier attempt kept the consumer and fetched the batches again at each skipped offset. It reads a transactional topic twice, and
+helps with neither H9 nor W15.
+
+## Cost
+
+The source uses classes outside the client's public API, so an upgrade of the client may need changes. A partition whose last applied
+record expires during a disconnection needs `ACCEPT GAP`. After a recorded deletion, a restore that reuses the epoch and is then
+trimmed exactly to the position is still indistinguishable: Kafka keeps nothing to compare.
+
+## Tests
+
+`KafkaSourceIT.usesStartOffsetsOnlyAtItsFirstStart`, `stopsIfCompactionHasDeletedUnreadRecords` and
+`stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`.

@@ -1,0 +1,32 @@
+# W16: sources understated their lag
+
+## How it showed
+
+Found by independent model-run tests of a desk's working day and the documented limits. Reads with `max_staleness` returned old rows
+from a source on a deposed Kafka leader, on a standby that received nothing, and on an upstream with `synchronous_commit = off`. The
+gateway's clock is a separate part of this bug.
+
+## Cause
+
+The source took the end of whichever log it reached, as far as that was flushed, for everything that had been committed.
+
+## Fix
+
+- A Kafka source claims a watermark only after the other replicas have confirmed the leaders' epochs.
+- On a standby, the age of the last replayed commit is subtracted from the claim.
+- The stream must reach the insert position of the first probe that saw a commit. Nothing flushes an open transaction's records, so the
+  flush position counts instead once three times `wal_writer_delay` has passed, which is PostgreSQL's documented bound for a commit.
+
+## Alternatives
+
+`pg_stat_wal_receiver` needs `pg_read_all_stats`. Forcing a flush would write to the upstream.
+
+## Cost
+
+One metadata request to each follower every 100 ms, and no claim while one of them does not answer. A source on a standby of an idle
+primary is `lagging`, and its claim depends on the two servers' clocks.
+
+## Tests
+
+`DeposedLeaderTest.movesToTheNewLeader` and `claimsNoFreshnessWhileAReplicaDoesNotAnswer`;
+`UpstreamLagTest.countsACommitThatIsNotFlushedYet` and `countsTheLagOfAStandbyThatReceivesNothing`.
