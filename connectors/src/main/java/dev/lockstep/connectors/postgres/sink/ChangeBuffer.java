@@ -1,6 +1,7 @@
 package dev.lockstep.connectors.postgres.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -143,10 +144,10 @@ final class ChangeBuffer {
             @Override
             protected @Nullable Change computeNext() {
                 while (sorted.hasNext()) {
-                    String row = sorted.peek().row;
+                    String row = requireNonNull(sorted.peek()).row;
                     long weight = 0;
-                    while (sorted.hasNext() && sorted.peek().row.equals(row)) {
-                        weight = Math.addExact(weight, sorted.next().weight);
+                    while (sorted.hasNext() && requireNonNull(sorted.peek()).row.equals(row)) {
+                        weight = Math.addExact(weight, requireNonNull(sorted.next()).weight);
                     }
                     if (weight != 0) {
                         return new Change(row, weight);

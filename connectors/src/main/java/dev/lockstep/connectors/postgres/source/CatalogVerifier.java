@@ -232,7 +232,6 @@ final class CatalogVerifier {
         if (getVerifiedValue(TableValue.KEY, mapping) != null && hasChanged(TableValue.KEY, mapping)) {
             throw createFailure(mapping, "has a new key constraint, so it may have had duplicate keys");
         }
-        SourceTable source = mapping.source();
         Long bindingsHash = getVerifiedValue(TableValue.BINDINGS, mapping);
         if (bindingsHash == null) {
             List<SourceType> types = mapping.listBaseTypes();
