@@ -16,8 +16,10 @@
 1. An HTTP producer gets `outcome_unknown` for every failure that a retry can fix. The status is still 503, and the message names the cause.
 2. Before each submission, the gateway checks that an HTTP producer's connection is open. If the input has ended, `ClientProbe` writes twice to tell a closed
    connection from a half-closed one.
-3. Gateways commit no more fences. A refusal covers a Java producer's earlier connections only if its cause is permanent: a dropped table or a used sequence number.
-   Otherwise a transaction that was sent on an earlier connection too fails with `OUTCOME_UNKNOWN`. Logged fences still replay.
+3. A fence is kept in its producer's state, and is never evicted. If there is no room (16 for each producer, none before its first
+   transaction), the refusal does not cover earlier connections, and a transaction that was sent on one fails with `OUTCOME_UNKNOWN`. The new command `FenceSequence` and a
+   tagged field of the snapshot hold this; older fences replay as they were. A first version had no fences at all. It was truthful, but lost the definite answer after every failover.
+   A second dropped a fence once another stream had used its number; but a replaying copy would take that transaction for its own, and continue with the next.
 
 A fence for HTTP was designed and dropped. In case 2 the paused gateway has not read the request yet, so it would take its ticket after the fence.
 
@@ -26,7 +28,7 @@ is HTTP/1.0, applies if the cause of the refusal was corrected meanwhile. It is 
 connection, so no gateway can accept one and refuse the other. The alternative is `outcome_unknown` for every invalid line. The copy still applies only once, and only
 if the producer has not used its number for something else.
 
-**Cost.** The codes above, and 250 ms for a producer that half-closes. A refusal no longer takes a Raft commit.
+**Cost.** The codes above, and 250 ms for a producer that half-closes.
 
 **Tests.** `IngestMemoryTest.refusesWhatExceedsTheLimitRetryablyAndReleasesEverything`, `HttpProducerTest.doesNotApplyARequestWhoseClientHasClosedTheConnection` and
-`ProducerStreamsTest.doesNotReportARevocableRefusalAsFinalWhileAnEarlierCopyMayExist`. `HttpProducerTest.doesNotApplyADelayedCopyOfARefusedRetry` shows what remains.
+`ProducerStreamsTest.reportsARefusalAfterAFailoverAsFinalOnlyIfItIsFenced`, with `ProducerTableTest`. `HttpProducerTest.doesNotApplyADelayedCopyOfARefusedRetry` shows what remains.

@@ -18,7 +18,8 @@ class HttpReplyMemoryTest {
         long initialBytes = heap.getUsedBytes();
         try (HttpSocket reader = new HttpSocket(cluster.createHttpClient(0))) {
             reader.sendRequest(
-                    "/v1/query", "{'queries':['SELECT repeat(chr(120), 1000) FROM generate_series(1, 50000)']}");
+                    "/v1/query",
+                    "{'queries':['SELECT $$%s$$ FROM generate_series(1, 5000)']}".formatted("x".repeat(10_000)));
             assertThat(reader.readUntil("\r\n")).startsWith("HTTP/1.1 200");
 
             assertThat(heap.getUsedBytes() - initialBytes).isGreaterThan(8 << 20);

@@ -158,13 +158,17 @@ class ProducerStreamsTest {
         assertThat(readNotes(table)).containsExactly(LONG_NOTE, LONG_NOTE);
     }
 
-    @Test
-    void doesNotReportARevocableRefusalAsFinalWhileAnEarlierCopyMayExist() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"true, permission_denied", "false, outcome_unknown"})
+    void reportsARefusalAfterAFailoverAsFinalOnlyIfItIsFenced(boolean hasState, String expectedOutcome)
+            throws IOException {
         Producer producer = client.createProducer(name);
-        insertNote(producer, otherTable, "first").join();
+        if (hasState) {
+            insertNote(producer, otherTable, "first").join();
+        }
         administrator.execute(REVOKE.formatted(name));
 
-        assertThat(getOutcome(insertNoteAfterLoss(producer, true))).isEqualTo("outcome_unknown");
+        assertThat(getOutcome(insertNoteAfterLoss(producer, true))).isEqualTo(expectedOutcome);
     }
 
     /** Commits a note, whose first copy never arrives if isLost. */

@@ -15,6 +15,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.ProducerRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -131,6 +132,15 @@ public final class SequencerClient {
     /** Reads, linearizably, a producer's last sequence number and its entries that overlap an inclusive range. */
     public CompletableFuture<ProducerHistory> getProducer(String producer, long fromSequence, long toSequence) {
         return readProducerPages(new ProducerRequest(producer, fromSequence, toSequence), new ArrayList<>());
+    }
+
+    /** Returns true if the stream can never apply sequence, and false if that is applied or no fence can be kept. */
+    public CompletableFuture<Boolean> fenceSequence(String producer, long streamId, long sequence) {
+        return channel.call(
+                        SequencerProtocol.FENCE_SEQUENCE,
+                        () -> new Command.FenceSequence(producer, streamId, sequence),
+                        Policy.WRITE)
+                .thenApply(SequencerProtocol.CommandResponse::isApplied);
     }
 
     public CompletableFuture<ProducerList> listProducers(String prefix) {

@@ -10,7 +10,7 @@ import dev.lockstep.gateway.ingest.ClientStream;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
-import dev.lockstep.gateway.ingest.UnknownWriterException;
+import dev.lockstep.gateway.ingest.UnfencedRefusalException;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
@@ -183,12 +183,7 @@ public final class ProducerSession implements CommitListener {
                         : new Message.Refusal(code, failure.getMessage(), coversEarlierConnections(failure)));
     }
 
-    /**
-     * Another gateway may still hold a copy from an earlier connection. A refusal covers that copy only if its cause is
-     * permanent, unlike a missing grant: no table id is used twice, and no sequence number.
-     */
     private static boolean coversEarlierConnections(LockstepException refusal) {
-        return refusal.getCode() == ErrorCode.UNDEFINED_TABLE
-                || (refusal.getCode() == ErrorCode.SEQUENCE_CONFLICT && !(refusal instanceof UnknownWriterException));
+        return refusal.getCode() != ErrorCode.PRODUCER_RETIRED && !(refusal instanceof UnfencedRefusalException);
     }
 }

@@ -57,6 +57,9 @@ final class RetryResolver {
     /** The last applied sequence number that history was requested for. */
     private long coveredSequence;
 
+    /** The sequence number for which the sequencers have declined a fence, or 0. */
+    private long unfencedSequence;
+
     RetryResolver(IngestService service, String producerId, long streamId, @Nullable ClientStream client) {
         this.service = service;
         this.producerId = producerId;
@@ -97,7 +100,22 @@ final class RetryResolver {
                     history.lastSequence() + 1));
         }
         LockstepException refusal = head.refusal;
-        return refusal == null ? completedFuture(List.of()) : failStream(refusal);
+        if (refusal == null) {
+            return completedFuture(List.of());
+        }
+        // No table id is used twice, so no copy can apply after its table was dropped.
+        if (client == null || refusal.getCode().isRetryable() || refusal.getCode() == ErrorCode.UNDEFINED_TABLE) {
+            return failStream(refusal);
+        }
+        if (unfencedSequence == sequence) {
+            return failStream(new UnfencedRefusalException(refusal));
+        }
+        // A paused gateway may hold a copy from an earlier connection, which must not apply after a later GRANT.
+        return service.sequencer.fenceSequence(producerId, streamId, sequence).thenApply(isFenced -> {
+            // Without a fence, the history is read again, since the number may just have been applied.
+            unfencedSequence = sequence;
+            return isFenced ? List.of(new Failed(refusal)) : List.of();
+        });
     }
 
     private CompletableFuture<List<Verdict>> resolveApplied(List<PendingEntry> entries) {
@@ -133,7 +151,7 @@ final class RetryResolver {
         // Equal content identifies a transaction only if its client may repeat those of other streams.
         return compareContent(entries, originals, endSequence)
                 .thenApply(verdicts -> isExclusive && verdicts.getFirst() instanceof Applied
-                        ? List.of(new Failed(new UnknownWriterException(producerId, sequence)))
+                        ? List.of(new Failed(createUnknownWriterError(sequence)))
                         : verdicts);
     }
 
@@ -158,7 +176,7 @@ final class RetryResolver {
                 return new Failed(createCompetitorError(sequence));
             }
             if (client.replayEndSequence() == null) {
-                return new Failed(new UnknownWriterException(producerId, sequence));
+                return new Failed(createUnknownWriterError(sequence));
             }
         }
         return new Failed(LockstepException.format(
@@ -245,6 +263,14 @@ final class RetryResolver {
                 "producer=%s has applied sequence=%d with different content",
                 producerId,
                 sequence);
+    }
+
+    private LockstepException createUnknownWriterError(long sequence) {
+        return new UnfencedRefusalException(LockstepException.format(
+                ErrorCode.SEQUENCE_CONFLICT,
+                "another instance of producer=%s has applied sequence=%d or a later one since this one was created",
+                producerId,
+                sequence));
     }
 
     private LockstepException createCompetitorError(long sequence) {

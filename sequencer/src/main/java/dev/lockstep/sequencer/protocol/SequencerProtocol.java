@@ -14,6 +14,7 @@ import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.MessageType;
@@ -146,6 +147,8 @@ public final class SequencerProtocol {
     public static final RpcType<Address, Empty> RETIRE_NODE = RpcType.of(211, Lane.LIVE, Address.class, Empty.class);
     public static final RpcType<Address, DrainResponse> DRAIN_LOG_NODE =
             RpcType.of(210, Lane.LIVE, Address.class, DrainResponse.class);
+    public static final RpcType<Command.FenceSequence, CommandResponse> FENCE_SEQUENCE =
+            RpcType.of(230, Lane.LIVE, Command.FenceSequence.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =

@@ -53,6 +53,10 @@ public sealed interface Command {
     @Tag(21)
     record RetireProducers(String prefix) implements Command {}
 
+    /** See {@link ProducerTable#fenceSequence}. */
+    @Tag(50)
+    record FenceSequence(String producer, long streamId, long sequence) implements Command {}
+
     /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
     @Tag(22)
     record BeginEpoch(long epochId, long minUptimeMillis) implements Command {}

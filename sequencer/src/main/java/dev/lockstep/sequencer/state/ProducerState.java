@@ -1,11 +1,13 @@
 package dev.lockstep.sequencer.state;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.state.ProducerTable.Span;
 import dev.lockstep.sequencer.state.ProducerTable.StoredProducer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +18,8 @@ import java.util.stream.Stream;
  * one entry for each span of timestamps, because every snapshot copies it.
  */
 final class ProducerState {
+    private static final int MAX_FENCE_COUNT = 16;
+
     private final String name;
     private final LongArrayList firstTimestamps;
     private final LongArrayList lastTimestamps;
@@ -25,6 +29,9 @@ final class ProducerState {
     private long streamFirstSequence;
     private boolean isModified;
 
+    /** The streams whose entries are refused. */
+    private long[] fencedStreamIds;
+
     ProducerState(StoredProducer stored) {
         name = stored.name();
         firstTimestamps = LongArrayList.wrap(stored.firstTimestamps());
@@ -33,6 +40,7 @@ final class ProducerState {
         lastSequence = stored.lastSequence();
         streamId = stored.streamId();
         streamFirstSequence = stored.streamFirstSequence();
+        fencedStreamIds = stored.fencedStreamIds().length == 0 ? LongArrays.EMPTY_ARRAY : stored.fencedStreamIds();
         isModified = true;
     }
 
@@ -59,6 +67,19 @@ final class ProducerState {
 
     ProducerHistory describeHistory(List<SequencedEntry> entries) {
         return new ProducerHistory(lastSequence, streamId, streamFirstSequence, entries);
+    }
+
+    boolean isFenced(long otherStreamId) {
+        return Longs.contains(fencedStreamIds, otherStreamId);
+    }
+
+    /** Returns false if the producer has its limit of fences. */
+    boolean addFence(long otherStreamId) {
+        if (!isFenced(otherStreamId) && fencedStreamIds.length < MAX_FENCE_COUNT) {
+            fencedStreamIds = Longs.concat(fencedStreamIds, new long[] {otherStreamId});
+            isModified = true;
+        }
+        return isFenced(otherStreamId);
     }
 
     /** Records an admitted entry, and returns whether it starts a span. */
@@ -110,7 +131,8 @@ final class ProducerState {
                 lastTimestamps.toLongArray(),
                 lastSequences.toLongArray(),
                 streamId,
-                streamFirstSequence);
+                streamFirstSequence,
+                fencedStreamIds);
     }
 
     private static int findCeilingIndex(LongArrayList ascending, long value) {

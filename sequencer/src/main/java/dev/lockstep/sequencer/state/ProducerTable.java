@@ -60,7 +60,8 @@ final class ProducerTable {
             long[] lastTimestamps,
             long[] lastSequences,
             @Tag(6) long streamId,
-            @Tag(7) long streamFirstSequence) {}
+            @Tag(7) long streamFirstSequence,
+            @Tag(8) long[] fencedStreamIds) {}
 
     private final NavigableMap<String, ProducerState> producersByName = new TreeMap<>();
 
@@ -84,7 +85,9 @@ final class ProducerTable {
         ProducerState producer = producersByName.get(name);
         // Entries without a stream were logged by release 0.1.0, which had no limit.
         LockstepException refusal = producer == null && entry.streamId() != 0 ? findCreationError(name) : null;
-        if (refusal == null && fencedStreamIds.contains(entry.streamId())) {
+        if (refusal == null
+                && (fencedStreamIds.contains(entry.streamId())
+                        || (producer != null && producer.isFenced(entry.streamId())))) {
             refusal = new LockstepException(
                     ErrorCode.SEQUENCE_CONFLICT, "the producer was ended by a refusal on another connection");
         }
@@ -101,13 +104,23 @@ final class ProducerTable {
     void advanceProducer(String name, InputEntry entry, long timestamp) {
         ProducerState producer = producersByName.get(name);
         if (producer == null) {
-            producer = addStoredProducer(new StoredProducer(name, 0, new long[0], new long[0], new long[0], 0, 0));
+            producer = addStoredProducer(
+                    new StoredProducer(name, 0, new long[0], new long[0], new long[0], 0, 0, new long[0]));
         }
         long maxSpanMillis = MIN_SPAN_MILLIS << Math.min(spanCount / SPAN_COUNT_PER_DOUBLING, MAX_DOUBLING_COUNT);
         spanCount += producer.addEntry(entry, timestamp, maxSpanMillis) ? 1 : 0;
     }
 
-    /** Refuses all further entries of a stream and returns true, unless the producer has applied sequence. */
+    /**
+     * Refuses all further entries of a stream, for good. Returns false instead if the producer has applied sequence, or has
+     * no state yet or no room for another fence.
+     */
+    boolean fenceSequence(String name, long streamId, long sequence) {
+        ProducerState producer = producersByName.get(name);
+        return producer != null && producer.getLastSequence() < sequence && producer.addFence(streamId);
+    }
+
+    /** Replays the fence of an older log, which later ones may evict. Returns false if the producer has applied sequence. */
     boolean fenceStream(String name, long streamId, long sequence) {
         if (getLastSequence(name) >= sequence) {
             return false;

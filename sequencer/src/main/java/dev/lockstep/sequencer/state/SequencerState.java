@@ -193,6 +193,8 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
             case Command.FenceStream fence ->
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
+            case Command.FenceSequence fence ->
+                producers.fenceSequence(fence.producer(), fence.streamId(), fence.sequence());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
         };

@@ -83,6 +83,24 @@ class ProducerTableTest {
     }
 
     @Test
+    void keepsAFenceHoweverManyOthersFollow() {
+        assertThat(table.fenceSequence("user/a", 7, 1)).isFalse();
+        submitEntry("user/a", 1, 7, false);
+        table.takeSnapshot(0);
+        assertThat(table.fenceSequence("user/a", 7, 1)).isFalse();
+        assertThat(table.fenceSequence("user/a", 7, 2)).isTrue();
+
+        assertThat(IntStream.range(100, 5100).filter(streamId -> table.fenceSequence("user/a", streamId, 2)))
+                .hasSize(15);
+        restoreFromSnapshot();
+
+        assertThat(table.fenceSequence("user/a", 7, 2)).isTrue();
+        assertThat(submitEntry("user/a", 2, 7, false)).isEqualTo("sequence_conflict");
+        assertThat(submitEntry("user/a", 2, 8, false)).isEqualTo("Accepted");
+        assertThat(submitEntry("user/a", 3, 7, false)).isEqualTo("sequence_conflict");
+    }
+
+    @Test
     void refusesNewIdsAtTheLimitUntilAPrefixIsRetired() {
         IntStream.range(0, ProducerTable.MAX_USER_ID_COUNT)
                 .forEach(index -> submitEntry("user/job-" + index, 1, 7, false));
